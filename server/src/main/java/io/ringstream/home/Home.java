@@ -28,11 +28,11 @@ final class Home {
   final RoundEnds rounds = new RoundEnds();
   private final NameRuns runs;
   private final List<Waiter> waiters = new ArrayList<>();
-  
-/** It has missed the names of all earlier eras. */
-private final int firstEra;
 
-private int erasOnDisk;
+  /** It has missed the names of all earlier eras. */
+  private final int firstEra;
+
+  private int erasOnDisk;
 
   /** The latest attempt that it has heard of. */
   private long attempt;
@@ -52,7 +52,7 @@ private int erasOnDisk;
 
   Home(int firstEra, int memtableNames, NameRuns runs) {
     this.firstEra = firstEra;
-this.erasOnDisk = firstEra;
+    this.erasOnDisk = firstEra;
     this.claimedEra = firstEra;
     this.memtable = new Memtable(firstEra, memtableNames);
     this.runs = runs;
@@ -89,7 +89,7 @@ this.erasOnDisk = firstEra;
   /** If it declines, it has reserved nothing. */
   NameStates claim(ClaimNames request) {
     requirePartIn(request.era());
-enterRound(request.era(), request.watermark());
+    enterRound(request.era(), request.watermark());
     var in = ByteBuffer.wrap(request.claims());
     int names = in.remaining() / ClaimCodec.CLAIM_BYTES;
     long[] fingerprints = new long[2 * names];
@@ -124,7 +124,7 @@ enterRound(request.era(), request.watermark());
   /** Returns the states of the awaited names. */
   CompletableFuture<byte[]> bind(BindNames request) {
     requirePartIn(request.era());
-checkState(request.era() >= claimedEra, "a bind came after era %s had ended", request.era());
+    checkState(request.era() >= claimedEra, "a bind came after era %s had ended", request.era());
     long eraStart = memtable.begin(request.era());
     byte[] standbyBinds = request.standbyBinds();
     if (standbyBinds != null) {

@@ -1,14 +1,14 @@
 package io.ringstream.home;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.ringstream.platform.rpc.RpcException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.home.HomeMessages.BindNames;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,8 @@ class HomeTest {
   void aHomeThatBeganInTheMiddleOfAnEraDecidesNoClaimOfIt() {
     var late = new Home(1, 100, (names, _) -> new NameLookupResults(names.length / 2));
 
-    assertThatThrownBy(() -> late.claim(new ClaimNames(EPOCH, 0, 1, new byte[ClaimCodec.CLAIM_BYTES], null)))
+    assertThatThrownBy(
+            () -> late.claim(new ClaimNames(EPOCH, 0, 1, new byte[ClaimCodec.CLAIM_BYTES], null)))
         .isInstanceOf(RpcException.class);
   }
 

@@ -6,9 +6,8 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,7 +17,9 @@ import java.util.concurrent.CompletableFuture;
 final class HeadCalls {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
-  private final Map<CompletableFuture<?>, Integer> headsByCall = new LinkedHashMap<>();
+  private final Set<Call> waiting = new LinkedHashSet<>();
+
+  private record Call(int head, CompletableFuture<?> reply) {}
 
   HeadCalls(LoopRpc endpoint, MetadataCache metadataCache) {
     this.endpoint = endpoint;
@@ -29,21 +30,18 @@ final class HeadCalls {
   <R> CompletableFuture<R> call(RpcRequest<R> request, long timeoutMillis) {
     int head = metadataCache.metadata().forests().serving().head();
     var reply = new CompletableFuture<R>();
-    headsByCall.put(reply, head);
+    var call = new Call(head, reply);
+    waiting.add(call);
     Futures.relay(
-        endpoint
-            .call(head, request, timeoutMillis)
-            .whenComplete((_, _) -> headsByCall.remove(reply)),
+        endpoint.call(head, request, timeoutMillis).whenComplete((_, _) -> waiting.remove(call)),
         reply);
     return reply;
   }
 
   private void leaveFormerHeads(ClusterMetadata metadata) {
     int head = metadata.forests().serving().head();
-    List<CompletableFuture<?>> left =
-        headsByCall.keySet().stream()
-            .filter(call -> headsByCall.getOrDefault(call, head) != head)
-            .toList();
-    left.forEach(call -> call.completeExceptionally(RpcException.declined("the head has changed")));
+    for (Call call : waiting.stream().filter(it -> it.head() != head).toList()) {
+      call.reply().completeExceptionally(RpcException.declined("the head has changed"));
+    }
   }
 }

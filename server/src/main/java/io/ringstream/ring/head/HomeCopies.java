@@ -134,7 +134,10 @@ final class HomeCopies {
     hasNews |= leftOut.remove(node);
   }
 
-  /** The hosts that cannot join until they have been {@link #opened}. Letters go to nodes, so a node that has restarted must first have left the lineup. */
+  /**
+   * The hosts that cannot join until they have been {@link #opened}. Letters go to nodes, so a node
+   * that has restarted must first have left the lineup.
+   */
   List<Host> unopened() {
     if (safe.version() < lineup.version()) {
       return List.of();
@@ -143,7 +146,7 @@ final class HomeCopies {
         .flatMap(List::stream)
         .distinct()
         .filter(host -> !leftOut.contains(host.node()) && !opened.contains(host))
-.filter(host -> hosts.stream().noneMatch(it -> it.node() == host.node()))
+        .filter(host -> hosts.stream().noneMatch(it -> it.node() == host.node()))
         .toList();
   }
 

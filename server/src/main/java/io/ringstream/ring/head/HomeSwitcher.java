@@ -40,7 +40,7 @@ final class HomeSwitcher {
   /** One request at a time, so that the last to be answered is the last that takes effect. */
   private void open(Host host) {
     int era = planner.era() + (planner.isEraEmpty() ? 0 : 1);
-var request = new OpenHome(ringEpoch, host.incarnation(), copies.lineup().version(), era);
+    var request = new OpenHome(ringEpoch, host.incarnation(), copies.lineup().version(), era);
     endpoint
         .loop()
         .when(

@@ -83,9 +83,9 @@ class HomeCopiesTest {
 
   private List<Integer> advance(int era, boolean isEmpty, int retired) {
     for (int step = 0; step < 3; step++) {
-copies.advance(era, isEmpty, retired);
-copies.builderHas(copies.lineup());
-}
+      copies.advance(era, isEmpty, retired);
+      copies.builderHas(copies.lineup());
+    }
     return copies.lineup().partitions().getFirst().stream().map(HomeLineup.Copy::node).toList();
   }
 
