@@ -5,6 +5,7 @@ import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.forest.bulk.Channel;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.ReplySize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,6 +22,7 @@ final class BlockFetcher {
   /** The others in the window get one short reply each, which in a small step is all they have. */
   private static final int NEAR_SOURCES = 8;
 
+  private static final int SHORT_REPLIES_PER_REPLY = 8;
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
@@ -120,7 +122,7 @@ final class BlockFetcher {
     turns.forEach(pull -> requestIfShort(pull, replySize.bytes()));
     pulls
         .subList(admitted, Math.min(pulls.size(), admitted + WINDOW_SOURCES - turns.size()))
-        .forEach(pull -> requestIfShort(pull, replySize.shortBytes()));
+        .forEach(pull -> requestIfShort(pull, replySize.bytes() / SHORT_REPLIES_PER_REPLY));
   }
 
   private void requestIfShort(Pull pull, int bytes) {
@@ -137,13 +139,13 @@ final class BlockFetcher {
     loop.when(
         endpoint.peers().call(pull.source.node(), request, TIMEOUT_MILLIS),
         reply -> {
-          replySize.adaptTo(loop.nowMillis() - askedMillis);
+          replySize.replied(loop.nowMillis() - askedMillis);
           if (request.equals(pull.inFlight)) {
             received(pull, reply);
           }
         },
         _ -> {
-          replySize.adaptTo(loop.nowMillis() - askedMillis);
+          replySize.failed(loop.nowMillis() - askedMillis);
           loop.after(RETRY_MILLIS, () -> failed(pull, request));
         });
   }

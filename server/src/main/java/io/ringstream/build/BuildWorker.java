@@ -24,6 +24,7 @@ import io.ringstream.metadata.StoredExport;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.ReplySize;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;

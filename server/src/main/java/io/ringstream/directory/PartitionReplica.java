@@ -17,6 +17,7 @@ import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.os.PageCache;
+import io.ringstream.platform.rpc.ReplySize;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -71,8 +72,7 @@ final class PartitionReplica {
   /** The size of the file that the ledger last refused, or 0 if it has not refused the last. */
   private long refusedBytes;
 
-  /** Falls after a reply that came too late, and rises after quick ones, to suit a slow link. */
-  private int pagesInTime = MAX_FETCH_PAGES;
+  private final ReplySize replySize = new ReplySize(MAX_FETCH_PAGES * PagedFile.PAGE_BYTES);
 
   private long scrubbedPages;
   private long nextScrubMillis;
@@ -324,6 +324,7 @@ final class PartitionReplica {
           file.kind() == ForestFileId.Kind.RUN && source.export() != null
               ? Math.clamp(EXPORT_REPLY_PAGES / partitions, MIN_FETCH_PAGES, MAX_FETCH_PAGES)
               : MAX_FETCH_PAGES;
+      int pagesInTime = replySize.bytes() / PagedFile.PAGE_BYTES;
       var request = new ReadPages(file, source.export(), pages, Math.min(maxPages, pagesInTime));
       long askedMillis = endpoint.loop().nowMillis();
       endpoint
@@ -331,11 +332,14 @@ final class PartitionReplica {
           .when(
               endpoint.peers().call(source.node(), request, FETCH_TIMEOUT_MILLIS),
               reply -> {
-                adaptTo(askedMillis, true);
+                // The source may hold a first request until it has the file.
+                if (pages > 0 || provisional == null) {
+                  replySize.replied(endpoint.loop().nowMillis() - askedMillis);
+                }
                 received(reply);
               },
               _ -> {
-                adaptTo(askedMillis, false);
+                replySize.failed(endpoint.loop().nowMillis() - askedMillis);
                 failed();
               });
     }
@@ -403,15 +407,6 @@ final class PartitionReplica {
       Durability durability = provisional == null ? Durability.SYNCED : Durability.WITHOUT_NAME;
       return room.map(
           reserved -> new Output(new PagedFileWriter(path, file, "fetch", durability), reserved));
-    }
-
-    private void adaptTo(long askedMillis, boolean replied) {
-      long tookMillis = endpoint.loop().nowMillis() - askedMillis;
-      if (tookMillis > FETCH_TIMEOUT_MILLIS / 2) {
-        pagesInTime = Math.max(MIN_FETCH_PAGES, pagesInTime / (replied ? 2 : 4));
-      } else if (replied && tookMillis < FETCH_TIMEOUT_MILLIS / 5) {
-        pagesInTime = Math.min(MAX_FETCH_PAGES, 2 * pagesInTime);
-      }
     }
 
     private boolean followsOn(Pages reply) {
