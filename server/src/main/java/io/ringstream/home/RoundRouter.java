@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -28,9 +29,12 @@ public final class RoundRouter {
   /** What is left of a node's delays after each round. */
   private static final double MEMORY = 0.98;
 
+  /** Among equals, each node is to blame for about a hundredth of the rounds' time. */
+  private static final double LAGGARD_FROM_SHARE = 0.08;
+
   private HomeGrid grid;
 
-  /** For how many milliseconds each node has lately held rounds up. */
+  /** For what share of its time a recent round waited for each node alone. */
   private final Map<Integer, Double> delays = new HashMap<>();
 
   public enum Way {
@@ -104,9 +108,20 @@ public final class RoundRouter {
   }
 
   /** Takes the nodes for which a round's windows waited, each once. */
-  public void roundEnded(Collection<Straggler> stragglers) {
-    delays.replaceAll((_, millis) -> millis * MEMORY);
-    stragglers.forEach(it -> delays.merge(it.node(), (double) it.lateMillis(), Double::sum));
+  public void roundEnded(Collection<Straggler> stragglers, long roundMillis) {
+    delays.replaceAll((_, share) -> share * MEMORY);
+    for (Straggler late : stragglers) {
+      double share = Math.min(1, late.lateMillis() / (roundMillis + 1.0));
+      delays.merge(late.node(), (1 - MEMORY) * share, Double::sum);
+    }
+  }
+
+  /** The node that holds up round after round, if any. One long pause is not enough for that. */
+  public Optional<Integer> laggard(Predicate<Integer> isCandidate) {
+    return delays.entrySet().stream()
+        .filter(delay -> delay.getValue() >= LAGGARD_FROM_SHARE && isCandidate.test(delay.getKey()))
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
   }
 
   /** The half that has held rounds up least takes turns, so that no node's other work starves. */

@@ -102,8 +102,21 @@ class HomeRelayTest {
   }
 
   @Test
+  void oneLongPauseMakesNoLaggardButSteadyDelaysDo() {
+    router.roundEnded(List.of(new Straggler(24, 5_000)), 5_100);
+    assertThat(router.laggard(_ -> true)).isEmpty();
+
+    for (int round = 0; round < 50; round++) {
+      router.roundEnded(List.of(new Straggler(25, 30), new Straggler(round % 20, 30)), 100);
+    }
+
+    assertThat(router.laggard(_ -> true)).contains(25);
+    assertThat(router.laggard(node -> node != 25)).isEmpty();
+  }
+
+  @Test
   void aNodeThatHeldRoundsUpIsNoHub() {
-    router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)));
+    router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)), 100);
 
     for (int round = 0; round < 8; round++) {
       for (RoundRouter.Row row :

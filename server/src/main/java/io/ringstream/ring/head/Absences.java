@@ -54,14 +54,18 @@ final class Absences {
   }
 
   void leaveOut(int node) {
+    leaveOut(node, MIN_OUT_MILLIS);
+  }
+
+  void leaveOut(int node, long leastMillis) {
     long now = endpoint.loop().nowMillis();
     Absence last = latest.get(node);
     var absence =
         new Absence(
             now,
             last == null || now - last.untilMillis > MAX_OUT_MILLIS
-                ? MIN_OUT_MILLIS
-                : Math.min(MAX_OUT_MILLIS, 2 * last.outMillis));
+                ? leastMillis
+                : Math.clamp(2 * last.outMillis, leastMillis, MAX_OUT_MILLIS));
     latest.put(node, absence);
     awaitReturn(node, absence);
   }

@@ -52,6 +52,12 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
    */
   private static final long MIN_EPOCH_MILLIS = 500;
 
+  /** Among fewer homes, the others would feel the work of one that is left out. */
+  private static final int MIN_HOMES_FOR_LAGGARDS = 24;
+
+  private static final int HOMES_PER_LAGGARD = 10;
+  private static final long LAGGARD_OUT_MILLIS = 32_000;
+
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final RoundPlanner planner;
@@ -265,6 +271,26 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
     return true;
   }
 
+  private boolean mayRelieve(int node) {
+    int homes = copies.nodesInService().size();
+    return mayLeaveOut()
+        && homes >= MIN_HOMES_FOR_LAGGARDS
+        && absences.out().size() < homes / HOMES_PER_LAGGARD
+        && copies.nodesInService().contains(node)
+        && copies.canDoWithout(Set.of(node));
+  }
+
+  /** Between two rounds that costs nothing, but its partitions have no standby meanwhile. */
+  private void relieve(int node) {
+    LOG.info(
+        "Generation {} goes on without node {} for a while, because it holds up rounds",
+        ringEpoch.generation(),
+        node);
+    copies.leaveOut(node);
+    absences.leaveOut(node, LAGGARD_OUT_MILLIS);
+    onLeftOut.run();
+  }
+
   @Override
   public boolean isUnfit(int node) {
     return avoided.contains(node) || absences.isOut(node);
@@ -347,7 +373,10 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
               outcome.steps(),
               round.stragglers().stream().reduce(Straggler.NONE, Straggler::orLater));
       if (router != null) {
-        router.roundEnded(round.stragglers());
+        router.roundEnded(round.stragglers(), now - round.beganMillis());
+        if (round.servesMainForest()) {
+          router.laggard(this::mayRelieve).ifPresent(this::relieve);
+        }
       }
       if (round.servesMainForest()) {
         new RingTimeline(context.counters()).roundEnded(lastRound);
