@@ -35,8 +35,8 @@ public final class ThreadEventLoop implements EventLoop {
 
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
-   * first. Those that carry links through the ring and into the directory have a higher one,
-   * because the whole cluster waits for them. The workers do not, since many of them could then
+   * first. Those that carry links through the ring have a higher one,
+   * because the whole cluster waits for them. On one core so has the main loop, which acknowledges batches. The workers do not, since many of them could then
    * keep the gateway from replying.
    */
   public static EventLoops forNode(int cores) {
@@ -48,11 +48,17 @@ public final class ThreadEventLoop implements EventLoop {
                   deferring(name, pacer::startTask);
               case EventLoops.QUERY -> deferring(name, new OptionalWorkPacer(cores)::startTask);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name), pacer);
-              case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
-                  preferred(name);
+              case EventLoops.RING, EventLoops.FEED, EventLoops.HOME -> preferred(name);
+              case EventLoops.DIRECTORY ->
+                  new ThreadEventLoop(
+                      name, ThreadPriorities.steady(Thread.ofPlatform().name(name)), null);
               default ->
                   new ThreadEventLoop(
-                      name, Thread.ofPlatform().name(name).factory(), pacer::startTask);
+                      name,
+                      name.equals(EventLoops.MAIN) && ThreadPriorities.SHARE_ONE_CORE
+                          ? ThreadPriorities.high(Thread.ofPlatform().name(name))
+                          : Thread.ofPlatform().name(name).factory(),
+                      pacer::startTask);
             },
         cores);
   }

@@ -18,10 +18,10 @@ public final class ThreadPriorities {
   private static final int NICENESS = 5;
 
   /**
-   * A thread of high priority gets three times as much. More would take the core from the JIT
-   * compiler, and lengthen a cold start; see journal/busiest-node.md.
+   * A thread of high priority gets three times as much, or nine times on a single core, where every
+   * round would otherwise queue behind other work. See journal/stops-of-a-letter.md.
    */
-  private static final int HIGH_PRIORITY = -5;
+  private static final int HIGH_PRIORITY = SHARE_ONE_CORE ? -10 : -5;
 
   /** A boosted thread gets nine times as much of the core as any other. */
   private static final int PRIORITY_BOOST = -10;
@@ -43,8 +43,24 @@ public final class ThreadPriorities {
   }
 
   /**
-   * Creates threads of high priority, if the system allows, for the work that every node waits for.
-   * All have the same, because the ring is no faster than the slowest of them.
+   * Creates threads for work that the ring needs done within seconds. They go before the parser,
+   * which adds to that work, but on one core they do not hold up a round.
+   */
+  public static ThreadFactory steady(Thread.Builder builder) {
+    if (!SHARE_ONE_CORE) {
+      return high(builder);
+    }
+    return work ->
+        builder.unstarted(
+            () -> {
+              takeLongerTurns();
+              work.run();
+            });
+  }
+
+  /**
+   * Creates threads of high priority, if the system allows, for the work that every round waits
+   * for. All have the same, because the ring is no faster than the slowest of them.
    */
   public static ThreadFactory high(Thread.Builder builder) {
     return work ->
