@@ -19,6 +19,12 @@ public record CoreBudget(int count) {
 
   private static final int MIN_FOR_PARALLEL_COLLECTOR = 4;
 
+  /**
+   * A round waits for every node, and among this many, one is too often amid a full collection. G1
+   * needs none, for about 5% more CPU. See journal/stops-of-a-letter.md.
+   */
+  private static final int MIN_MEMBERS_FOR_G1 = 24;
+
   static CoreBudget of(int cores, MemoryBudget memory) {
     return new CoreBudget(
         Math.min(
@@ -39,13 +45,22 @@ public record CoreBudget(int count) {
   }
 
   /** What a node's JVM must be started with, beside the options for its memory. */
-  public List<String> jvmOptions() {
+  public List<String> jvmOptions(int members) {
     return List.of(
         "-D" + PROPERTY + "=" + count,
         // Libraries size their pools of threads and buffers by this.
         "-XX:ActiveProcessorCount=2",
-        count < MIN_FOR_PARALLEL_COLLECTOR ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+        "-XX:+Use" + collector(members) + "GC",
         "-XX:ParallelGCThreads=" + count,
+        // In smaller regions, each log entry or reply of a megabyte would need its own.
+        "-XX:G1HeapRegionSize=4m",
         "-XX:-UseAdaptiveSizePolicy");
+  }
+
+  private String collector(int members) {
+    if (members >= MIN_MEMBERS_FOR_G1) {
+      return "G1";
+    }
+    return count < MIN_FOR_PARALLEL_COLLECTOR ? "Serial" : "Parallel";
   }
 }
