@@ -44,6 +44,7 @@ final class Memtable implements AutoCloseable {
   private static final int GROWN = 1 << Byte.SIZE;
   private static final int SIZE_SHIFT = Byte.SIZE + 1;
   private static final int MAX_ERAS = 64;
+  private static final int GROWTH = 64;
 
   /** More than the head has messages in the ring. */
   private static final int MAX_WATERMARKS = 1024;
@@ -319,11 +320,11 @@ final class Memtable implements AutoCloseable {
     return NONE;
   }
 
-  /** Steps of eight keep the copying, and the memory for it, to a seventh. */
+  /** A round waits while the table is copied, so it grows in few, large steps. */
   private int stepTowardsBudget(long needed) {
     int entries = budget;
-    while (entries / 8 >= needed) {
-      entries /= 8;
+    while (entries / GROWTH >= needed) {
+      entries /= GROWTH;
     }
     return entries;
   }
