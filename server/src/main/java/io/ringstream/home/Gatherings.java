@@ -55,6 +55,7 @@ final class Gatherings {
     private CompletableFuture<LetterReplies> replies = new CompletableFuture<>();
     private int held;
     private int missing;
+    private boolean hasGivenUp;
     private long lastMillis = loop.nowMillis();
     private Straggler lastSender = Straggler.NONE;
 
@@ -81,8 +82,8 @@ final class Gatherings {
         gatherings.remove(key);
         sendOn();
       } else if (held == leg.count()) {
-        loop.after(
-            key.step().isCommon() ? COMMON_WAIT_MILLIS : LATER_WAIT_MILLIS, this::stopWaiting);
+        boolean isPatient = key.step().isCommon() && !hasGivenUp;
+        loop.after(isPatient ? COMMON_WAIT_MILLIS : LATER_WAIT_MILLIS, this::stopWaiting);
       }
       return own;
     }
@@ -90,6 +91,7 @@ final class Gatherings {
     /** It keeps the count for a while, so that the last sender need not wait as well. */
     private void stopWaiting() {
       if (held > 0) {
+        hasGivenUp = true;
         sendOn();
         loop.after(KEEP_COUNT_MILLIS, () -> gatherings.remove(key, this));
       }

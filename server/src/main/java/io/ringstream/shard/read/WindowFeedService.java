@@ -19,6 +19,9 @@ record WindowFeedService(
     EventLoop scan,
     Function<Feed, FeedSlice> reader,
     WindowFeeder homes) {
+  private static final long RETRY_MILLIS = 5;
+  private static final int MAX_RETRIES = 20;
+
   /** Any thread may call. */
   CompletableFuture<WindowResponse> feed(FeedWindow request) {
     Feed read = request.read();
@@ -29,8 +32,7 @@ record WindowFeedService(
             request.watermark(),
             read.retired(),
             request.attempt());
-    return (read.live() ? workers : scan)
-        .submit(() -> completedFuture(reader.apply(read)))
+    return read(read, request.route() == null ? 0 : MAX_RETRIES)
         .thenCompose(
             slice ->
                 feed.submit(() -> homes.feed(round, slice.bundle(), request.route()))
@@ -38,5 +40,19 @@ record WindowFeedService(
                         outcome ->
                             new WindowResponse(
                                 slice.reached(), slice.links(), slice.counts(), outcome)));
+  }
+
+  /**
+   * A follower learns of a commit only with the next entry. If it declined a window that has a
+   * route, every stop on that route would wait in vain for its letters, which takes far longer.
+   */
+  private CompletableFuture<FeedSlice> read(Feed read, int retries) {
+    EventLoop loop = read.live() ? workers : scan;
+    return loop.submit(() -> completedFuture(reader.apply(read)))
+        .exceptionallyCompose(
+            failure ->
+                retries > 0 && RowFeedService.isDeclined(failure)
+                    ? loop.pause(RETRY_MILLIS).thenCompose(_ -> read(read, retries - 1))
+                    : CompletableFuture.failedFuture(failure));
   }
 }
