@@ -63,7 +63,8 @@ final class NodeJvm {
     NodeConfig config = ConfigFile.read(configFiles.getFirst());
     command.addAll(config.budget().jvmOptions(StoredReplicas.mostToOpen(config)));
     command.addAll(TUNING);
-    command.addAll((pinned ? new CoreBudget(1) : config.cores()).jvmOptions(config.members().size()));
+    command.addAll(
+        (pinned ? new CoreBudget(1) : config.cores()).jvmOptions(config.members().size()));
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
     }

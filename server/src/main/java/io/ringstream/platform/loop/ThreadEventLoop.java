@@ -35,9 +35,9 @@ public final class ThreadEventLoop implements EventLoop {
 
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
-   * first. Those that carry links through the ring have a higher one,
-   * because the whole cluster waits for them. On one core so has the main loop, which acknowledges batches. The workers do not, since many of them could then
-   * keep the gateway from replying.
+   * first. Those that carry links through the ring have a higher one, because the whole cluster
+   * waits for them. On one core so has the main loop, which acknowledges batches. The workers do
+   * not, since many of them could then keep the gateway from replying.
    */
   public static EventLoops forNode(int cores) {
     BackgroundPacer pacer = BackgroundPacer.ofThisProcess(cores);
