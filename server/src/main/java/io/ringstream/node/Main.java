@@ -25,6 +25,7 @@ import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.CompilerPriority;
 import io.ringstream.platform.os.CoreLoad;
+import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -33,7 +34,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -126,6 +129,12 @@ public final class Main {
     var node = new Node(config, world);
     node.watchWith(health);
     afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
+    List<Executor> awaited = List.of(peers.thread(), loops.main(), loops.ring(), loops.feed());
+    afterStart(
+        node,
+        watchdog,
+        Long.MAX_VALUE,
+        () -> awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst)));
     Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, questions), "planned-stop"));

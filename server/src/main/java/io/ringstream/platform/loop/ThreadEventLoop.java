@@ -36,8 +36,8 @@ public final class ThreadEventLoop implements EventLoop {
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
    * first. Those that carry links through the ring have a higher one, because the whole cluster
-   * waits for them. On one core so has the main loop, which acknowledges batches. The workers do
-   * not, since many of them could then keep the gateway from replying.
+   * waits for them. The workers do not, since many of them could then keep the gateway from
+   * replying.
    */
   public static EventLoops forNode(int cores) {
     BackgroundPacer pacer = BackgroundPacer.ofThisProcess(cores);
@@ -54,11 +54,7 @@ public final class ThreadEventLoop implements EventLoop {
                       name, ThreadPriorities.steady(Thread.ofPlatform().name(name)), null);
               default ->
                   new ThreadEventLoop(
-                      name,
-                      name.equals(EventLoops.MAIN) && ThreadPriorities.SHARE_ONE_CORE
-                          ? ThreadPriorities.high(Thread.ofPlatform().name(name))
-                          : Thread.ofPlatform().name(name).factory(),
-                      pacer::startTask);
+                      name, Thread.ofPlatform().name(name).factory(), pacer::startTask);
             },
         cores);
   }

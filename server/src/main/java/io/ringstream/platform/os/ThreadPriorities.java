@@ -18,13 +18,15 @@ public final class ThreadPriorities {
   private static final int NICENESS = 5;
 
   /**
-   * A thread of high priority gets three times as much, or nine times on a single core, where every
-   * round would otherwise queue behind other work. See journal/stops-of-a-letter.md.
+   * A thread of high priority gets three times as much. More would lengthen a cold start; see
+   * journal/busiest-node.md.
    */
-  private static final int HIGH_PRIORITY = SHARE_ONE_CORE ? -10 : -5;
+  private static final int HIGH_PRIORITY = -5;
 
   /** A boosted thread gets nine times as much of the core as any other. */
   private static final int PRIORITY_BOOST = -10;
+
+  private static final int USUAL_NICENESS = LinuxSyscalls.isHere() ? LinuxSyscalls.niceness() : 0;
 
   private ThreadPriorities() {}
 
@@ -76,6 +78,18 @@ public final class ThreadPriorities {
    */
   public static Runnable goFirst() {
     return raise(PRIORITY_BOOST);
+  }
+
+  /**
+   * On one core, boosts the calling thread for good, so that rounds and acknowledgements queue less
+   * behind other work. A node must have started first. Until the controller has a leader, these
+   * threads turn away a storm of retries, and would starve the election that ends it. See
+   * journal/stops-of-a-letter.md.
+   */
+  public static void stayFirst() {
+    if (SHARE_ONE_CORE) {
+      raise(USUAL_NICENESS + PRIORITY_BOOST - LinuxSyscalls.niceness());
+    }
   }
 
   /**

@@ -148,6 +148,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     return counters;
   }
 
+  public Executor thread() {
+    return network;
+  }
+
   @Override
   public int self() {
     return self;
