@@ -1,8 +1,8 @@
 # A cut beside a scan
 
-- **Decision:** senders are slowed only if a cut's ring is less than one and a half times as fast as they are. Its rounds are kept small, and its purges begin in turn. Its bytes are not paced, because that failed.
+- **Decision:** senders are slowed only if a cut's ring is less than one and a half times as fast as they are. Its rounds are kept small, and its purges begin in turn. Its bytes are not paced, because that failed. Instead, its replies are kept short while they queue.
 - **Stands:** yes.
-- **Evidence:** the diagnosis is from [one run on 64 machines](where-the-time-goes.md), and the pacing failed in a second. **The changes that stay were reasoned from those figures, and have tests but no timings of their own.**
+- **Evidence:** the diagnosis is from [one run on 64 machines](where-the-time-goes.md), and the pacing failed in a second. **Most changes that stay were reasoned from those figures, and have tests but no timings of their own.** The short replies have [one run before and three after](#short-replies), among other changes.
 - **Repeat it:** `bin/bench flood --cut 1` as in that entry, and read the lines of `RoundLog` on both heads. `CatchUpCreditTest` replays the pattern of that run.
 
 ## The problem
@@ -45,7 +45,8 @@ In the unit test's model, the pattern of that run refuses no link. A ring that g
 | A fixed rate | Not built. What suits these machines would make a full-size build on a cheap network take hours. |
 | Each receiver paces its requests | Not built. It does not know the size of a reply, and its 32 requests would leave together. |
 | Each sender paces its replies by its core's load | Built, and taken out. Five times a second it multiplied its rate by 75% over the busy share of its core, down to 6 MB/s. A reply held 40 ms of that rate. See `experiments/paced-transfers.patch`. |
-| **Full speed** | Stays. |
+| Full speed | It stopped fresh answers for up to 32 s while a base was copied. |
+| **Short replies, asked for by a thread that gives way** | Stays. See [below](#short-replies). |
 
 | 64 machines, one run each | Unpaced, at `96f4163b` | Paced, at `e6f54565` |
 |---|--:|--:|
@@ -65,6 +66,43 @@ The runs differ in their machines and in much other code, so the lower p99 need 
 
 Three pinned nodes on a crowded machine had warned of it. Beside 60,000 links a second, a cut of 7 million took 9.5 and 20.2 s without this entry's changes, and 25.5 and 30.2 s with them.
 p99 was 536 and 813 ms against 680 and 734. No answer was wrong, and the third pair was not run.
+
+## Short replies
+
+[The critical paths of rounds](stops-of-a-letter.md) showed four causes beside a cut. The largest was no byte at all: nearly every node had a full collection within its first 30 s.
+Then the copying had the rounds' own priority. A node had up to 8 MB of blocks, or 4.5 MB of pages, in flight ahead of its letters. And a full core is stopped by its host.
+
+A rate was the wrong thing to limit. A letter is delayed by the bytes that are queued, so `platform.rpc.ReplySize` limits those: a reply shrinks to 64 kB while replies come 25 ms later than the quickest did. The next is asked for by a thread that gives way, so the rate is whatever the core has left. A slow node no longer gets a least rate on top of its troubles.
+
+The same 64 machines, one run each. The later runs also have G1, the new priorities, standbys and rounds that can be repeated. The figures are send to answer at p99, in seconds, for periods of 10 or 20 s.
+
+| | Before | After | After, with a weak controller | After, with the main loop raised, and rests half of the time |
+|---|--:|--:|--:|--:|
+| Entities, millions, about | 320 | 290 | 440 | 680 |
+| Reading to writing | 2.2 to 2.7 | 0.9 to 1.5 | 1.5 to 2.6 | 1.1 to 1.7 for the whole cut, which we did not see end |
+| Copying | **5.5** | 3.5 | 3.4 | |
+| Catching up | 1.2 to 1.7 | 1.2 to 1.6 | 1.3 to 1.6 | |
+| The cut took, s | 132 | 186 | 231 | |
+
+The second run also had 4.5 s at one moment, when we compressed its records on every machine. Its build rested for 1 ms after each turn. The peaks of the copying were the acknowledgements', which waited for the controller's node.
+**So answers are about a second sooner, and the cut takes 40% longer.** The scan outlasted the first cut, and ended about ten seconds before the next two. In none of these runs did the catching up slow its senders.
+
+Rounds of the new generation that took in 1.8 times what arrived, and not 2.5, gained nothing. Neither did a lower least size, which these rounds never reach.
+
+### A full core is stopped
+
+While shards were read, which sends nothing, the kernels' ping rose from 8 to 19 ms at 98%. Whenever a machine had no idle time, its host stole about a tenth. We think that the host counts its own work for the machine against the same core, and stops both when that is used up.
+No priority inside the machine helps against that. On otherwise idle machines, a thread of niceness 19 did this to their ping, with eight machines for each row:
+
+| The thread | Mean, ms | 95% |
+|---|--:|--:|
+| None | 2.3 | 4.0 |
+| It never rests | 3.5 | 8.4 |
+| It rests for 1 ms after 4 | 2.7 | 5.5 |
+| It rests for 4 ms after 4, on worse hosts | 3.4 | 7.4 |
+
+So we let the build's, the indexer's and the directory's threads rest for as long as they had waited. In turns of 4 s beside a cut, rounds took 336 ms against 401, and later 276 against 322. The build got 9% less CPU, and the directory 21%.
+That is `experiments/critical-path/breather.patch`. It is not in the product, since its cost to a small, saturated cluster has not been measured.
 
 ## The rounds
 
@@ -105,7 +143,8 @@ One request for all of a node's outputs would halve that, and is not built.
 - **Settling and copying still cost freshness.** Slowing a full node's bytes only makes the harm last longer. Such a node should have no part in the build, so tasks must leave it before it holds outputs that all others need.
 - **Blocks are served at low priority.** A thread of ordinary priority would keep a full node from holding up all readers. `OutputStore.read` must then check after the read that the output is still the same.
 - **The ring waits for the copies of the base,** though only the switch needs them. If it did not, they could go slowly at no cost.
-- Without a scan, the second run's ring took in 4 to 5 million links a second in full rounds, with half of each core idle. Its small rounds and the new credit have not yet met a scan on real machines.
+- **The catching up doubles a serving round,** from 180 ms to 360. About 60 ms of that are its letters in the same thread, and the rest is the fuller core. Its own rounds wait 250 ms for the thread that reads, which makes them twice as large as they need be.
+- Without a scan, the second run's ring took in 4 to 5 million links a second in full rounds, with half of each core idle.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 - **Decision:** A round of up to 8,192 links for each home, or 256 among fewer than 24 homes, sends its letters through two *hubs*, and not over the grid. The head chooses hubs among the nodes that have held rounds up least. Letters are packed as bytes.
 - **Stands:** yes.
-- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. Single runs on 64 real machines showed fewer requests, and no shorter round. Nothing was timed on real processes of a single machine.
+- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. Single runs on 64 real machines showed fewer requests, and no shorter round, but [turns within one run](stops-of-a-letter.md#hubs-against-the-grid) later showed a gain. Nothing was timed on real processes of a single machine.
 - **Repeat it:** [experiments/round-model](../experiments/round-model/README.md). `HomeRelayTest` counts the requests. On a cluster, the head's `ringstream_round_phase_seconds` divides its rounds.
 
 ## The problem
@@ -69,6 +69,8 @@ The model's median for such a round is 63 ms, which is 1.3 times that. With 1,00
 No design that asks every home twice can be much below 20 ms on these machines: a tree that reaches 64 nodes and hears from them takes about 5 ms, and a round needs four.
 
 ## What stands in the way
+
+[A later trace](stops-of-a-letter.md) answers what this section leaves open. In turns on the same machines, hubs beat the grid by 8 to 17%.
 
 **The machines are far from that: a round took 220 to 260 ms,** with 130 to claim, 86 to bind and 41 to feed, while a mean node was 39% idle. Rounds now follow each other at once, so a question took 400/880 ms, against 230/917 before.
 Sending to the answer still fell from 648 ms to about 550, because acknowledgements came sooner.
