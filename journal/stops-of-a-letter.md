@@ -50,7 +50,7 @@ These suspects were innocent:
 | Cause | How it showed | Remedy |
 |---|---|---|
 | **Full collections** | The logs' caches outlive two young collections, so a node had a full one of 200 to 400 ms every seven minutes. Among 64 that is one every seven seconds. As a cut began, nearly all nodes had one within 30 s, and each held up a round. | G1, from 24 members on |
-| **Moves of homes** | 1.1 to 1.6 s of replay each, during which senders also ran out of credit. | [Standbys]() |
+| **Moves of homes** | 1.1 to 1.6 s of replay each, during which senders also ran out of credit. | [Standbys](standby-homes.md) |
 | **A follower that lacks a window's links** | It learns of a commit only with the next entry, and declined. Each of three stops then waited 150 ms, in both exchanges. While a shard's leader was left out, many rounds took a second. | It waits up to 100 ms for the links. A stop that has given up once waits only 10 ms more. Those waits fell from 20 to 40 ms of a mean round to under one. |
 | **A memtable's last growth** | One claim took 100 to 150 ms of CPU. The head left the node out for that, and it came back with an empty table. | It grows in steps of 64, not 8. Nodes were found late 14 times in 160 s before, and never in 100 s after. |
 

@@ -7,6 +7,6 @@
 - **Cause, from the logs:** cold nodes are saturated by the compiler, handshakes and refused batches. One of them is silent for over a second, so a new ring epoch begins. Its replay saturates more nodes, and is abandoned before an era retires.
   Links keep arriving, so each replay is longer: 2, 10, 27 and 41 million links in one run, which took 10 to 25 s each.
 - **Tried:** waiting 0.4 s longer before calls leave a silent node. It was not run from cold.
-- **Fix:** a silent node no longer costs a ring epoch, since [standbys](../) take over and the round is [done again](../redoing-rounds.md). Once a node is ready, its network's thread has as high a priority as HTTP's.
+- **Fix:** a silent node no longer costs a ring epoch, since [standbys](../standby-homes.md) take over and the round is [done again](../redoing-rounds.md). Once a node is ready, its network's thread has as high a priority as HTTP's.
   [The same start on 64 machines](../stops-of-a-letter.md#a-cold-cluster) then had no replay, and a longest gap of 6 s. Those machines were less starved than the first. Both copies of a partition falling silent together still cost a replay.
 - **Test:** the simulation stalls nodes in the middle of rounds. No test has cold nodes under full load.
