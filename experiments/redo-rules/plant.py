@@ -35,7 +35,7 @@ FAULTS = {
             " NameStates.NONE))) : new CompletableFuture<LetterReplies>(), it -> it)",
         ),
     ],
-    "whole-copies": [("metadata/HomeLineup.java", r"return firstEra <= retired;", "return true;")],
+    "whole-copies": [("ring/head/HomeCopies.java", r"isEmpty \? joined", "true ? joined")],
     "held-bundles": [
         (
             "ring/head/RoundPlanner.java",
