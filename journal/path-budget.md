@@ -1,7 +1,7 @@
 # A budget for the search of a shorter chain
 
-- **Decision:** a plain `path` owes the same rest for its search as the node's background work, and a replica refuses further searches while too much is owed.
-- **Stands:** yes.
+- **Decision:** a plain `path` owes a rest for its search, which grows with how busy the node's other threads are, and a replica refuses further searches while too much is owed.
+- **Stands:** yes. The first rule, which charged what background work would owe, [was replaced](#a-second-wrong-guess).
 - **Evidence:** with and without, on one node of a busy machine. The rivals were only reasoned about, and no large cluster was measured.
 - **Repeat it:** `TightBudgetTest` checks the rule. The figures came from another generator's `Desk`, with 60 analysts.
 
@@ -45,3 +45,13 @@ By the pacer's rule, searches get about a sixth of a core of which other work ne
 ## A wrong guess
 
 The first version changed nothing: 14.9 s of the questions' thread with it, and 14.0 without. The loop of questions had no pacer, so every step owed 0, and the unit test's loop had one of its own.
+
+## A second wrong guess
+
+The sections above describe a rule that hardly limited anything. On three nodes whose other work took 73% of each core, the questions' thread had 22% of all CPU, most of it for these searches.
+The pacer charges a step for its wait for the core, and at most twenty times its work. A search's steps are so short that most never wait, and the few that do are capped.
+
+`OptionalWorkPacer` now goes by the use of the node's other threads. Up to 40% a step owes nothing, so a script on an idle cluster loses nothing. From 70% on it owes forty times its CPU.
+The thread then took 716 ns a link instead of 2,460, and 7% of the profile, in one run each at 280,000 links a second. The price is that more paths are the forest's chain while a cluster is that busy. How many more was not counted.
+
+Timing longer stretches with the old rule was the rival. It would still have left the search about a ninth of a core that others half fill, which is 1 µs a link at this rate (calculated).
