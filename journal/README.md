@@ -231,7 +231,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [A large cluster reserves the controller's five members](reserved-nodes.md) | Yes | Simulated |
 | [Rows gather their reports, and watermarks come every 40 ms](gatherers.md) | Yes | Simulated, and single runs |
 | [A node whose core is full sheds work, and gets it back when it has idle time](busy-nodes.md) | Yes | Simulated; no gain on 64 machines |
-| [A small round goes through hubs](hubs.md) | Yes | Rivals, simulated; no clear gain on 64 machines |
+| [A small round goes through hubs](hubs.md) | Yes | Rivals, simulated, and in turns on 64 machines |
 | [A home holds a question's lookup until the round has ended](held-lookups.md) | Yes | Simulated |
 | [The homes sum a round's growths by set](summed-growths.md) | Yes | Simulated |
 | [Rows gather the questions of a crowded head](gathered-questions.md) | Yes | Simulated |
@@ -249,7 +249,13 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [Homes cache the records that they read, and every replica still merges](names-at-homes.md) | Yes | Rivals, in a model |
 | [Reading only what a predicate can match](pushdown.md) | Yes | Before and after |
 | [A cut that drops nothing builds nothing](empty-cuts.md) | Yes | Before and after |
-| [What rounds that can be done again still need](redoing-rounds.md) | Not built | Reasoned |
+| [A round can be done again](redoing-rounds.md) | Yes | Before and after, and planted faults |
+| [A second replica gets every bind, so a home moves between two rounds](standby-homes.md) | Yes | Before and after |
+| [Another node takes over a stage or the head](taking-over-the-ring.md) | Yes | Before and after |
+| [The stops of a letter](stops-of-a-letter.md) | Yes | Rivals, in turns on 64 machines |
+| [Profiles of whole nodes](profiles-of-whole-nodes.md) | Yes | Before and after |
+| [The table of pairs is part of a base, and a job forgets what is within its reach](table-of-pairs.md) | Yes, behind a setting | Alternating runs, at a fourteenth of the full size |
+| [Solving the groups over the anchors](solving-over-anchors.md) | Yes, behind a setting | Before and after |
 
 ## The feed of 0.4
 

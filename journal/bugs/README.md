@@ -143,7 +143,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A node whose port for peers is blocked keeps its shard's lead, and ingest stops](unreachable-shard-leader-stops-ingest.md)
 - [On saturated nodes a cut never takes effect](a-cut-never-takes-effect-on-saturated-nodes.md)
 - [A loop other than the main one could spin for ever](a-loop-that-spins-is-never-ended.md)
-- [A cold cluster on starved machines replays again and again (open)](a-cold-cluster-replays-again-and-again.md)
+- [A cold cluster on starved machines replays again and again](a-cold-cluster-replays-again-and-again.md)
 - [A node with little bandwidth was not marked as slow](a-node-with-little-bandwidth-is-not-marked-slow.md)
 - [A repair under heavy load once interrupted fresh answers (open)](a-repair-under-load-interrupts-fresh-answers.md)
 - [One stage's host with a slow uplink puts the ring in a loop of new epochs](one-slow-uplink-stops-all-answers-in-a-loop-of-ring-epochs.md)
