@@ -2,8 +2,8 @@
 
 - **Decision:** Two passes over a partition's rows make the same base that a bulk build does. The first leaves only the anchors' graph, which the bulk build's own rounds always join. The second writes the names. No satellite is sent or sorted by name, but every one is written again.
 - **Stands:** yes, behind `fold-every`. **A small job in 30 s at full size is missed,** and cannot be reached while the names are rewritten.
-- **Evidence:** @EVIDENCE@
-- **Repeat it:** `TableBenchmark FOLDER 8`, from the server's test classes, or with 1 for the full size. `BaseFromTableTest` (`-Dbulk.seeds=600`) and `bin/simulate 6000001 6000100` check the results.
+- **Evidence:** Before and after, three runs each, on an eighth of one node's share of `Desk`. The full size is projected. Questions were compared by exact counts, and not by time.
+- **Repeat it:** `TableBenchmark FOLDER 8`, from the server's test classes. `BaseFromTableTest` (`-Dbulk.seeds=600`) and `bin/simulate 6000001 6000100` check the results.
 
 [Another entry](table-of-pairs.md) says how the table comes to be, and has whole jobs' times.
 
@@ -36,11 +36,31 @@ A partition numbers as many anchors as fit, at 25 bytes each: 16 million in 618 
 | Packed columns, and numbers for each batch (`0607d703`) | 370 ns and 57 bytes on that table. On a real one, 1,840 ns. |
 | **Numbers that last, and weights for each set** | 800 ns on the real one. |
 
-Those three figures are single runs on a busy machine, of 30 million rows and of an eighth of `Desk`.
+Those figures are single runs on a busy machine, of 30 million rows and of an eighth of `Desk`. The real table's include the two changes to writing below.
 
 ## Measurements
 
-@MEASUREMENTS@
+The table had an eighth of the sites, and the task an eighth of 618 MB: 15.4 million entities, 2.0 million anchors and 27 million entries. The two versions ran in turn, in a warm JVM.
+Nothing was forgotten or added, the base's files were synced, the records between steps stayed on the heap, and the page cache held everything. Only the count of entities was checked.
+
+| Seconds | Numbers for each batch (`451ad639`) | Numbers that last |
+|---|--:|--:|
+| Weigh | 7.7, 6.7, 6.5 | 3.7, 2.5, 2.8 |
+| Settle to label | 7.6, 6.4, 6.9 | 3.3, 2.9, 2.5 |
+| Write | 10.0, 9.7, 10.3 | 7.5, 6.7, 6.1 |
+| **In all** | **25.3, 22.9, 23.8** | **14.6, 12.1, 11.5** |
+| Weights; edges sent, millions | 9.0; 5.6 | 2.0; 1.9 |
+| The table; spilled, MB | 739; 2,077 | 519; 638 |
+
+**Times eight, that is 90 to 120 s for every job at full size,** before it has read a link. Larger arrays miss the processor's cache more, and a node's page cache holds less, so expect more.
+One try at the full size, beside six loaded clusters, had not drawn the table and made its first base after 270 s. The cause is not known.
+
+The roofline of rewriting is the disk: 8.7 GB at full size, or 26 s at the 340 MB/s that it took here. The CPU's is about 20 s: 20 ns for each entry in each pass, and 100 ns for each name.
+
+| Change to writing, which every base and merge shares | What it gained by itself, in single runs of 30 million rows |
+|---|---|
+| The disk writes the last 4 MB while the task fills the next (`sync_file_range`) | The last step waited 0.2 and 0.3 s instead of 1.3 and 2.2. |
+| Names' records are written without a branch or a copy for each | Its user CPU went from 5.7 and 6.2 s to between 5.2 and 7.1. That is within the noise. |
 
 ### More anchors than fit
 
@@ -65,14 +85,15 @@ Both kinds of base were made from the same links, with memory in proportion, and
 | `Roaming` | 19,266; 19,266 | 1; 1 | 10.0; **13.8** | 9.2; **9.8** |
 | `Roaming`, with a sixteenth of that memory | 19,266; 19,266 | 1; 1 | 25.0; 14.7 | 14.0; 12.8 |
 
-@LATENCY@
+Lookups, and ingest on top of the base, read the same format with the same code. Their times were not compared: a trial on real nodes did not finish.
 
 ## How it is checked
 
 `BaseFromTableTest` runs series of jobs that forget names and hours, with 1 KB to 1 MB for a task, so that most runs have anchors without a number. It compares every name's record, all members, the whole spanning tree, the listings and some paths with a plain union-find.
 
 The simulation's usual seeds cut no names, and have nearly all links in one hour, so their tables forgot nothing or everything. In the seeds from 6000001, jobs select names and hours, and a node is killed in one step of the build.
-After each job, every entity's group must have the oracle's size and its smallest fingerprint as the id, every group is listed, and paths must consist of visible links. Three seeds in four keep a table. Each ends with a build from all links, under the same checks.
+After each job, every entity's group must have the oracle's size and its smallest fingerprint as the id, every group is listed, and paths must consist of visible links. Three seeds in four may keep a table. Each ends with a build from all links, under the same checks.
+A planted bug, which kept the entries that lead to a forgotten anchor, failed the first seed. The trial of a second, in the smallest fingerprint of joined sets, ran out of time without a failure.
 
 ## Wrong guesses
 
