@@ -78,6 +78,9 @@ The later version had repeats and standbys, and did not yet tell a busy node fro
 
 The target was 500 ms, which two of six freezes missed. Both came while the killed node was still warming up. The p99 is now set by the batches of the frozen node's shard, which wait for an election and then for [the third replica](third-replica.md).
 
+Five nodes on a very busy machine, under many tiny batches, had one node frozen seven times in one run. Answers stopped for 0.1 to 0.2 s five times and for 1.1 s twice. Before, that was 1.4 to 2.7 s six times and 0.1 s once.
+The two long gaps were not traced. A follower can feed only what it knows to be committed, so the repeat may have waited for the shard's election.
+
 **Repeats without standbys gain almost nothing,** because nearly every node is a home. Sixty seeds with stalls repeated 9 rounds and began 386 ring epochs without standbys. With them, and with the refeeding of lost stages, they repeated 228 and began 151.
 
 ## What went wrong
@@ -91,7 +94,7 @@ The target was 500 ms, which two of six freezes missed. Both came while the kill
 
 ## What is left
 
-- A stall that is shorter than the roll call's two waits, which are at least 150 ms, is simply waited for. Only moving work off such a node helps.
+- A stall that is shorter than the roll call's two waits, which are at least 150 ms, is simply waited for. Only moving work off such a node helps. From 24 homes on, the head does that between two rounds (`RoundRouter.laggard`).
 - Views have no standbys, so a lost home still costs them a ring epoch.
 - Paths and members ask the homes from a gateway, which knows of a switch only from the metadata. A request that is already under way to a frozen home waits [until that node counts as silent](leaving-a-silent-node.md).
 - A cut-off home was tested only in the simulation, and no starved node was timed on real processes.
