@@ -2,7 +2,7 @@
 
 - **Decision:** the head keeps a log of what each stage was built from, and the builder keeps the point from which a head can go on. The controller replaces either by beginning a *term* within the ring epoch. A new leader tells all nodes that it leads.
 - **Stands:** yes. A new ring epoch remains for a head that is lost together with a stage.
-- **Evidence:** before and after on a quiet machine, and the simulation. The rules below and the second ring were reasoned about.
+- **Evidence:** before and after on a quiet machine, and the simulation. Most of the rules below, and the second ring, were only reasoned about.
 - **Repeat it:** `bin/simulate 12000001 12000200`, and the benchmark under [Results](#results).
 
 ## The problem
@@ -47,10 +47,14 @@ A first round without windows makes every home undo all later attempts. Those ma
 
 A host serves a stage's files only while its own metadata has the stage as sealed and in its hands. A host that was replaced may have sealed a stage which a later head went on building.
 
+Four of the rules were left out in turn, for the seeds 12000001 to 12000016. Without the homes' undoing one seed failed, and without the relabelled bundles two.
+**None failed** when a stage applied a message twice, or when a new head took the metadata's lineup. `StageBuilderTest` checks the first of those. For the second, and for the rules not tried, nothing shows yet that a test would notice.
+The next step is to leave each rule out for all 200 seeds, and to aim `RingFaults` at those that no seed needs.
+
 ## What still costs a ring epoch
 
 - The head and a stage are lost together. The placement keeps them apart wherever there are enough nodes.
-- A stage is lost soon after the head. A new head has no logs, and so ends the era once it has caught up. Copying them would need a second log at every host, to save a second failure within about two seconds.
+- A stage is lost soon after the head. A new head has no logs, and so ends the era once it has caught up. Copying them would need a second log at every host, to save a replay after a second failure before that era has retired.
 - The logs have outgrown their room, which is that of the stages that the head's node could host and does not: up to 248 MB. Views keep no logs, but their heads are taken over.
 - Six terms within ten seconds have not cured the ring, or a message took too long on a narrow line.
 
@@ -97,6 +101,7 @@ The other planned stops came after the load had ended, because the cluster took 
 
 ## Wrong guesses
 
+- That a few hundred seeds were enough. Seed 712 counted an entity twice after a takeover: the new head opened an empty home on a restarted node, whose old process was still in the lineup. Such a node is no longer opened, and the home itself declines the eras that it lacks.
 - That a new head could simply go on where the builder stood, with the homes undoing one attempt as they do for a repeat. A head that is replaced while it still runs, as in every planned stop, may end several more rounds.
 - That homes would need to be told what the builder has, so that feeders cache nothing newer. That would have cost every round some hits. Letting the caches lapse once, under the new head, costs nothing until then.
 - That the controller could be told of a lineup at once. It is safe only after the builder has it.
