@@ -8,6 +8,15 @@ import java.util.stream.Stream;
 
 /** How often each thing happened that the simulation exists to bring about. */
 final class EventCounts {
+  /** The ordinary seeds set no watches on groups, and do not ask when groups grew. */
+  private static final List<Event> OF_GROUPS_OVER_TIME =
+      List.of(
+          Event.GROUP_ALERT,
+          Event.GROUP_WATCH_AT_SWITCH,
+          Event.GROUP_WATCH_PASSED,
+          Event.CLOSING_LINK,
+          Event.GROWTH_IN_A_HISTORY);
+
   private final long[] counts = new long[Event.values().length];
 
   enum Event {
@@ -159,6 +168,7 @@ final class EventCounts {
   List<Event> neverSeen() {
     return Stream.of(Event.values())
         .filter(event -> !isOfViews(event) && !isOfSmallJobs(event))
+        .filter(event -> !OF_GROUPS_OVER_TIME.contains(event))
         .filter(event -> counts[event.ordinal()] == 0)
         .toList();
   }
