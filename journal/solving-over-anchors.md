@@ -52,7 +52,7 @@ Nothing was forgotten or added, the base's files were synced, the records betwee
 | Weights; edges sent, millions | 9.0; 5.6 | 2.0; 1.9 |
 | The table; spilled, MB | 739; 2,077 | 519; 638 |
 
-**Times eight, that is 90 to 120 s for every job at full size,** before it has read a link. Larger arrays miss the processor's cache more, and a node's page cache holds less, so expect more.
+**Times eight, that is 90 to 120 s for every job at full size,** before it has read a link. A third of the sites, with 39.5 million entities, took 29 s of CPU in one run, which agrees. A node's page cache holds less, so expect more.
 One try at the full size, beside six loaded clusters, had not drawn the table and made its first base after 270 s. The cause is not known.
 
 The roofline of rewriting is the disk: 8.7 GB at full size, or 26 s at the 340 MB/s that it took here. The CPU's is about 20 s: 20 ns for each entry in each pass, and 100 ns for each name.
@@ -93,7 +93,7 @@ Lookups, and ingest on top of the base, read the same format with the same code.
 
 The simulation's usual seeds cut no names, and have nearly all links in one hour, so their tables forgot nothing or everything. In the seeds from 6000001, jobs select names and hours, and a node is killed in one step of the build.
 After each job, every entity's group must have the oracle's size and its smallest fingerprint as the id, every group is listed, and paths must consist of visible links. Three seeds in four may keep a table. Each ends with a build from all links, under the same checks.
-A planted bug, which kept the entries that lead to a forgotten anchor, failed the first seed. The trial of a second, in the smallest fingerprint of joined sets, ran out of time without a failure.
+A planted bug, which kept the entries that lead to a forgotten anchor, failed the first seed. **A second, which lost the smallest fingerprint when two counted sets were joined, passed 16 seeds and the random series.** Their sets have too few satellites. It now has a test of its own.
 
 ## Wrong guesses
 

@@ -91,6 +91,25 @@ class BaseFromTableTest {
     }
   }
 
+  /** Each group is two hubs with satellites of their own, and one link between the hubs. */
+  @Test
+  void setsThatAreJoinedKeepTheSatellitesThatEachHasCounted() {
+    var random = new Random(1);
+    var graph = new TestGraph(Shape.CHAIN_IN_ORDER, 4_000, 1, random);
+    graph.links.replaceAll(
+        (_, ends) -> {
+          int hub = ends.src() / 20;
+          return new Ends(hub, ends.src() % 40 == 0 ? hub + 1 : 1_000 + ends.src());
+        });
+
+    ForestTotals totals =
+        build(0, graph, graph.spec(1, 1 << 20), TableSource.NOTHING, _ -> true).run();
+
+    try (var base = new LocalBase(folder(0), 1, graph)) {
+      new BaseCheck(graph, base, random).checkAll(totals);
+    }
+  }
+
   @Test
   void aJobSendsNothingForTheSatellitesOfALargeGroup() {
     var graph = new TestGraph(Shape.HUB, 20_000, 4, new Random(1));
