@@ -44,6 +44,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A misspelled tag in text that a cut computes spared nothing](a-misspelled-tag-in-computed-text-spares-nothing.md)
 - [Files of producers stayed unmerged until the next snapshot](files-of-producers-wait-for-a-snapshot.md)
 - [A leaving replica had the only copy of some links, and would not lend them in a new epoch](leaver-with-the-only-copy-lends-nothing-in-a-new-epoch.md)
+- [A discarded replica takes its files of producers with it (open)](a-discarded-replica-takes-the-only-files-of-producers-with-it.md)
 
 ## Older and copied disks
 
