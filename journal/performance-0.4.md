@@ -5,11 +5,47 @@
 - **Evidence:** Before and after, in three alternating runs on a virtual AMD EPYC machine of 32 cores that ran nothing else. Its host had other tenants.
 - **Repeat it:** An outside generator and checker made the figures of `Burst`, `Desk`, `Scan` and `Pairs`. `bin/bench` has similar workloads, and made the others with the commands below.
 
-**Through a cut and a crash, the slowest answers come about a quarter sooner. A link costs no less CPU, and every target here is missed.** `Pairs`, `reach` and paths between any two entities are slower than in 0.3.1.
+**At full speed, three cold nodes are now a quarter to a half slower than in 0.3.1, and every target for CPU is missed.** The first section has the newest figures. At an earlier commit, the slowest answers through a cut and a crash came about a quarter sooner.
 
 Version 0.3.1 is `e6416afd`. Nodes started cold, with their trained cache, one pinned core and 2 GB each. Cells list the runs in order, and 0.3.1 ran first in each pair.
 *p99* is the slowest 1% of the times from when a batch was due to a fresh answer about one of its links. No checked answer was wrong.
 Nodes talked over loopback, where a message costs far less than [between real machines](sixty-four-machines.md). So these runs say little about what fewer messages gain there.
+
+## Cost, at `9a882b10`
+
+Six clusters ran side by side, and their generators shared nine cores. The cores waited for the host for **159,** 0.2 and 0.2 s in the runs of 0.3.1, and for **55,** 6.5 and 0.7 s in the new ones. So the first pair says little.
+Five clusters had three nodes, and 60 analysts who asked all five kinds of question. `Pairs`, `Sprawl` and `Chains` include a cut.
+CPU runs until the index rests. The streams lasted only 11 to 51 s, so **the cold start and the closing questions are much of it.** These figures compare the versions, and cannot be held against the targets.
+
+| Links sent | Version | 1,000 links/s | CPU, µs a link | p99, s | The cut, s |
+|---|---|---|---|---|---|
+| `Desk`, 10 million at 250,000 a second | 0.3.1 | 248, 248, 248 | 11.7, 14.4, 15.4 | 20.9, 3.9, 2.0 | |
+| | Now | 231, 247, 248 | 15.0, 12.5, 11.4 | 20.2, **9.2, 3.5** | |
+| `Scan`, 7 million | 0.3.1 | 163, 310, 293 | 20.9, 13.0, 14.0 | 21.6, 9.4, 11.6 | |
+| | Now | **136, 170, 166** | 22.7, 19.6, 20.7 | 29.1, 22.3, 19.5 | |
+| `Pairs`, 2 million | 0.3.1 | 79, 175, 139 | 60, 34, 38 | 24.3, 10.7, 12.6 | 31, 16, 18 |
+| | Now | **66, 89, 102** | 64, 52, 52 | 30.2, 20.8, 15.9 | 36, 29, 29 |
+| `Sprawl`, 3 million | 0.3.1 | 84, 170, 138 | 56, 33, 36 | 29.7, 16.1, 16.5 | 35, 19, 22 |
+| | Now | **85, 93, 106** | 58, 50, 45 | 29.0, 26.6, 21.0 | 39, 33, 27 |
+| `Chains`, 1.5 million | 0.3.1 | 72, 119, 114 | 89, 56, 63 | 20.5, 8.4, 14.1 | 33, 17, 20 |
+| | Now | **62, 77, 71** | 91, 80, 78 | 23.7, 18.1, 20.5 | 38, 29, 27 |
+| `office` on eight nodes, [as below](#until-the-index-rests) | 0.3.1 | 1,159, 905, 905 | 7.5, 6.4, 6.6 | 5.2, 0.41, 0.46 | |
+| | Now | 1,051, 1,114, 920 | 7.6, 6.6, **8.2** | 2.6, **3.2, 1.7** | |
+
+`Desk` is cheaper in the two quiet pairs, because [the search for shorter chains has a budget](profiles-of-whole-nodes.md). All else is dearer, and the cold start takes longer.
+
+### What is slower
+
+Four clusters then took that `Scan` side by side, twice. The earlier version is `61151e15` with the cheaper summaries and fingerprints. The later is `f03a8b6a`.
+
+| 1,000 links/s | The compiler's usual passes over loops | Fewer passes, as shipped |
+|---|---|---|
+| The earlier version | 204, 254 | 225, 271 |
+| The later version | 165, 189 | 159, 212 |
+
+So the compiler's options are not the cause. **The commits in between cost 19 to 29%,** most visibly in the feed, the directory and the main loop.
+They were not bisected. The suspects are the standby homes, the table of pairs, and the higher priority of a round's threads, which leaves the optimising compiler still less of a full core.
+Version 0.3.1 was not in these two runs, so the earlier version may be slower than it too.
 
 ## Fresh answers, at `6942a383`
 
@@ -100,7 +136,10 @@ bin/bench index --nodes 3 --pin 16 --launcher CHECKOUT/bin/ringstream --links 4M
 
 The index's thread took 490, 413 and 472 ns a link in 0.3.1, and now 331, 429 and 413.
 
-**`reach` is still slower, 1.7 times at the median,** after [the correction to the merges](index-speed.md#wrong-guesses). The number of runs does not explain it: the cluster had 72 before the questions began, against 108 to 126.
+**Each of those runs asked different questions,** which explains most of the difference. With the same questions, on a very busy machine and about `83747aca`, the medians of `reach` were 107, 110 and 105 ms in 0.3.1, and now 84, 115 and 129.
+Paths between any two took 165, 120 and 141 ms, and now 47, 82 and 90. Each kind was asked 29 to 42 times a run. Before that was known, we concluded this:
+
+`reach` is still slower, 1.7 times at the median, after [the correction to the merges](index-speed.md#wrong-guesses). The number of runs does not explain it: the cluster had 72 before the questions began, against 108 to 126.
 The newest links, which wait to be indexed and must be scanned, are one suspect. That was not tested. Under half of the pairs asked about were connected, so the median of paths between any two is a weak figure.
 
 ## What failed
@@ -109,6 +148,6 @@ I allowed 190 s for each run of the second benchmark, which was too little. **`S
 
 ## Next
 
-- Profile `Pairs`, `reach` and paths in both versions, and find what takes back the index's gain.
-- List the folders after `Burst`, to explain the extra disk.
-- Run `Sprawl` and `Chains` by themselves, and `Desk` and `Scan` for long enough to warm up.
+- Bisect the loss on `Scan`, beginning with the priorities.
+- List the folders after `Burst` on sixteen nodes. On five, [the versions took the same disk](profiles-of-whole-nodes.md#regressions-that-were-not-there).
+- Run all workloads for long enough to warm up.

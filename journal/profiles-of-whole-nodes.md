@@ -65,7 +65,7 @@ The training run covers the way of a link: after 40 s at full speed, 10,458 meth
 
 - **`reach` and paths.** The benchmark drew its entities in the order of the acknowledgements, so each run asked 40 different questions, whose times differ a hundredfold. It now asks the same ones. [The figures](performance-0.4.md#questions-about-links) of `reach` are then about level, and those of paths better.
 - **Small requests.** 625 requests of one link a second on each of three nodes cost 394 µs in both versions, without the compilers, in one run each.
-- **`Pairs`.** Three nodes took 173,000 links a second against 143,000, in one run each. Its profiles differ only in the index, which is cheaper.
+- **`Pairs`.** Three nodes took 173,000 links a second against 143,000, in one run each. Its profiles differ only in the index, which is cheaper. Later commits [did make it slower](performance-0.4.md#what-is-slower).
 - **The disk after a cut and a crash.** Five nodes ended with 152 bytes a link against 153, and had the same of every kind of file. Within 4 s around the cut's switch, the folders went from 188 to 124.
   The runs of sixteen nodes ended about when their cut did, so they probably measured that moment. They were not repeated.
 
