@@ -219,6 +219,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [The controller and the metadata have a part for each subject](metadata-parts.md) | Yes | Tests |
 | [Second readings of the tests that changed](changed-tests-0.4.md) | Yes | Reading |
 | [What independent tests tried on these fixes](checks-0.4.md) | Yes | Tests |
+| [The promises of 0.4, checked by somebody else](promises-checked-0.4.md) | Yes | Tests |
 
 ## The speed of 0.4
 

@@ -5,7 +5,7 @@
 - **Evidence:** Before and after, in three alternating runs on a virtual AMD EPYC machine of 32 cores that ran nothing else. Its host had other tenants.
 - **Repeat it:** An outside generator and checker made the figures of `Burst`, `Desk`, `Scan` and `Pairs`. `bin/bench` has similar workloads, and made the others with the commands below.
 
-**At full speed, three cold nodes are now a quarter to a half slower than in 0.3.1, and every target for CPU is missed.** The first section has the newest figures. At an earlier commit, the slowest answers through a cut and a crash came about a quarter sooner.
+**At full speed, three cold nodes were a quarter to a half slower than in 0.3.1, of which about a third has since been won back, and every target for CPU is missed.** The first section has the newest figures. At an earlier commit, the slowest answers through a cut and a crash came about a quarter sooner.
 
 Version 0.3.1 is `e6416afd`. Nodes started cold, with their trained cache, one pinned core and 2 GB each. Cells list the runs in order, and 0.3.1 ran first in each pair.
 *p99* is the slowest 1% of the times from when a batch was due to a fresh answer about one of its links. No checked answer was wrong.
@@ -44,7 +44,21 @@ Four clusters then took that `Scan` side by side, twice. The earlier version is 
 | The later version | 165, 189 | 159, 212 |
 
 So the compiler's options are not the cause. **The commits in between cost 19 to 29%,** most visibly in the feed, the directory and the main loop.
-They were not bisected. The suspects are the standby homes, the table of pairs, and the higher priority of a round's threads, which leaves the optimising compiler still less of a full core.
+Eight builds then took that `Scan` side by side, six times, with one core for each generator. These are 1,000 links/s.
+
+| Build | Runs | Median |
+|---|---|--:|
+| `61151e15` | 167, 174, 210, 202, 218, 237 | 206 |
+| With repeated rounds, `6a68909d` | 168, 192, 239, 215, 209, 212 | 210 |
+| With standby homes, `16ab7bf2` | 157, 172, 198, 190, 184, 193 | 187 |
+| With takeovers, `83747aca` | 144, 165, 199, 182, 200, 172 | 177 |
+| With the threads of rounds further ahead | 153, 156, 156, 168, 175, 150 | **156** |
+| The same without that boost, as small clusters now run | 156, 154, 191, 188, 190, 177 | 182 |
+| Without it, and with the directory's old priority | 173, 157, 172, 172, 178, 186 | 172 |
+| With it, and with the directory's old priority | 145, 155, 185, 166, 173, 184 | 170 |
+
+**Standbys cost about a tenth, and the boost as much again.** Each build kept its cores in all runs, so differences of 5% mean nothing. The boost gains only where a round waits for the worst of many nodes, so it now begins at 24 members.
+Standbys add about 0.6 µs a link to the feed, and 0.7 to the directory, where both copies write each era's run. Having one write it is the next step.
 Version 0.3.1 was not in these two runs, so the earlier version may be slower than it too.
 
 ## Fresh answers, at `6942a383`
@@ -148,6 +162,6 @@ I allowed 190 s for each run of the second benchmark, which was too little. **`S
 
 ## Next
 
-- Bisect the loss on `Scan`, beginning with the priorities.
+- Have only one copy of a home write each era's run.
 - List the folders after `Burst` on sixteen nodes. On five, [the versions took the same disk](profiles-of-whole-nodes.md#regressions-that-were-not-there).
 - Run all workloads for long enough to warm up.

@@ -1,6 +1,6 @@
 # The stops of a letter
 
-- **Decision:** A large cluster's nodes use the collector G1. On one core, the threads of rounds and acknowledgements go further before all others. The head goes on without a node that keeps holding rounds up. Hubs stay. Real-time priority does not, although it gave the shortest rounds.
+- **Decision:** A large cluster's nodes use the collector G1. On one core, their threads of rounds and acknowledgements go further before all others, which [slowed three full nodes by a seventh](performance-0.4.md#what-is-slower). The head goes on without a node that keeps holding rounds up. Hubs stay. Real-time priority does not, although it gave the shortest rounds.
 - **Stands:** yes.
 - **Evidence:** One set of 64 machines with TLS, in a scan of 900,000 links a second. Rivals took turns of 3 to 10 s in one cluster, unless this says otherwise. Every answer was checked, and none was wrong.
 - **Repeat it:** [experiments/critical-path](../experiments/critical-path/README.md).

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
-import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
@@ -42,9 +40,9 @@ class FreshReadIT {
   private static Map<Path, FileTime> writeTimes(LocalCluster cluster) {
     var times = new TreeMap<Path, FileTime>();
     for (int node = 0; node < cluster.spec().nodes(); node++) {
-      Folders.files(cluster.data(node)).keySet().stream()
-          .filter(file -> !file.getFileName().toString().contains("probe"))
-          .forEach(file -> times.put(file, Io.get(() -> Files.getLastModifiedTime(file))));
+      Folders.files(cluster.data(node)).entrySet().stream()
+          .filter(file -> !file.getKey().getFileName().toString().contains("probe"))
+          .forEach(file -> times.put(file.getKey(), file.getValue().lastModifiedTime()));
     }
     return times;
   }

@@ -10,6 +10,7 @@ import io.ringstream.gateway.Gateway;
 import io.ringstream.gateway.audit.QuestionLog;
 import io.ringstream.node.health.HealthWatchdog;
 import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.CoreBudget;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
@@ -129,12 +130,14 @@ public final class Main {
     var node = new Node(config, world);
     node.watchWith(health);
     afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
-    List<Executor> awaited = List.of(peers.thread(), loops.main(), loops.ring(), loops.feed());
-    afterStart(
-        node,
-        watchdog,
-        Long.MAX_VALUE,
-        () -> awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst)));
+    if (config.members().size() >= CoreBudget.MIN_MEMBERS_FOR_SHORT_WAITS) {
+      List<Executor> awaited = List.of(peers.thread(), loops.main(), loops.ring(), loops.feed());
+      afterStart(
+          node,
+          watchdog,
+          Long.MAX_VALUE,
+          () -> awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst)));
+    }
     Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, questions), "planned-stop"));

@@ -20,10 +20,11 @@ public record CoreBudget(int count) {
   private static final int MIN_FOR_PARALLEL_COLLECTOR = 4;
 
   /**
-   * A round waits for every node, and among this many, one is too often amid a full collection. G1
-   * needs none, for about 5% more CPU. See journal/stops-of-a-letter.md.
+   * A round waits for every node, and among this many, one is too often amid a full collection or
+   * behind other threads. So they use G1, for about 5% more CPU, and put the threads of rounds
+   * further ahead, which slows a full core. See journal/stops-of-a-letter.md.
    */
-  private static final int MIN_MEMBERS_FOR_G1 = 24;
+  public static final int MIN_MEMBERS_FOR_SHORT_WAITS = 24;
 
   static CoreBudget of(int cores, MemoryBudget memory) {
     return new CoreBudget(
@@ -58,7 +59,7 @@ public record CoreBudget(int count) {
   }
 
   private String collector(int members) {
-    if (members >= MIN_MEMBERS_FOR_G1) {
+    if (members >= MIN_MEMBERS_FOR_SHORT_WAITS) {
       return "G1";
     }
     return count < MIN_FOR_PARALLEL_COLLECTOR ? "Serial" : "Parallel";
