@@ -2,7 +2,7 @@
 
 - **Decision:** The machines mostly wait, so change how they coordinate before making anything cheaper. The last steps of a cut are the worst part by far, and then the rounds.
 - **Stands:** yes.
-- **Evidence:** Single runs on virtual machines. Every answer was checked, and none was wrong.
+- **Evidence:** [The last table](#with-standbys-and-traced-rounds-at-c0bd92b2) is the newest. Single runs on virtual machines. Every answer was checked, and none was wrong.
 - **Repeat it:** `bin/bench flood --trace` on five load machines, `harness/machines/record.py` beside each node, and then `harness/machines/report.py`.
 
 ## The questions
@@ -117,9 +117,53 @@ The build's thread had only 8 to 16% of a core while a quarter of it was idle. N
 - **We blamed the pacing of a build's bytes for a cut of 464 s,** at `e6f54565`, and [took it out](cuts-beside-a-scan.md). The next cut took 502 s without it, for more than twice the entities, and its copying stopped fresh answers. The paced copying had run after its scan had ended. So pacing may well be needed for that step alone.
 - **A cold cluster can [replay again and again](bugs/a-cold-cluster-replays-again-and-again.md),** in both versions.
 
-### What stands in the way
+### What stood in the way then
 
 1. A round waits five times for the slowest of all nodes, and on such machines some are always starved. Only rounds that go on without a node, and homes that move without a replay, can end that. They would also end the 10 s at a loss.
 2. About 200 ms of a round are still unexplained. Time each stop of a letter.
 3. The copying of a base must give way to rounds and batches.
 4. The new rule for slowing senders has still not met a scan on these machines, since both cuts outlasted their scans.
+
+## With standbys and traced rounds, at `c0bd92b2`
+
+This was a third set of machines. Hosts stole 5 to 8% of a mean one, and over half of single ones for seconds. That is between the two earlier sets, so the tables compare only roughly.
+[The work before it](stops-of-a-letter.md) has comparisons within one set. The store had 1.7 billion links and about 0.3 billion entities at the first cut, which dropped 284 million.
+One scan of 900,000 links a second over 40,000 connections outlasted that cut and the next week's. Each figure is from a single run.
+
+| Run | Took | Limit | Half | 90% | Last | Computing, % | Network | Stolen | Disk | Waiting | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| **Scan at 900,000/s,** send to answer, ms | | 37 | 429 | 748 | p99 1,404 | 26 | 13 | 5 | 1 | 56 | The slowest questions began in 6 of 130 seconds. One gap of 1.7 s is unexplained. At two others, a host took half of a machine's time. Periods of 20 s had a p99 of 683 to 1,910. |
+| … its acknowledgement | | 20 | 106 | 203 | p99 538 | | | | | | At those moments, batches waited 467 ms in a leader's queue. |
+| … an analyst's question | | 17 | 285 | 534 | p99 974 | | | | | | 90 ms for the round before, and 170 for its own. |
+| **A weekly cut** beside that scan, s | 164 | about 25 | | | | 41 | 17 | 7 | 1 | 34 | |
+| … reading | 18 | | 11 | 18 | 18 | 52 | 14 | 7 | 0 | 27 | A node with 1.3 times the median's work. |
+| … settling | 33 | | 32 | 33 | 33 | 41 | 18 | 7 | 1 | 33 | All wait for each other's short replies. The build had 8% of a core. |
+| … joining | 13 | | 11 | 12 | 12 | 34 | 19 | 7 | 0 | 40 | A dozen steps, in each of which all wait for all. |
+| … writing | 25 | | 21 | 23 | 24 | 48 | 18 | 7 | 1 | 27 | A machine was destroyed 17 s into it. |
+| … copying | 17 | | | | | 35 | 22 | 8 | 1 | 35 | Not measured. |
+| … catching up | 59 | | | | | 38 | 17 | 5 | 1 | 39 | The scan went on at its full rate. |
+| **Send to answer during the cut,** ms | | 37 | 729 | 1,135 | p99 1,612 | | | | | | Rounds took 320 ms. By step, the p99 was 1,204 to 1,939. |
+| … while the base was copied | | 37 | 802 | 1,354 | p99 1,640 | | | | | | |
+| **The next week's cut,** on 63 machines beside a repair, s | 210 | about 30 | | | | 41 | 18 | 8 | 1 | 33 | A machine was frozen as the settling began, which took 51 s. |
+| … send to answer, ms | | 37 | 681 | 1,074 | p99 1,540 | | | | | | |
+| **A machine frozen** for 30 s: no fresh answer, s | 1.1 | 0.1 | | | | 38 | 18 | 7 | 1 | 36 | It had homes, and led two shards. The slowest link took 2.9 s from sending to its answer. |
+| **A machine destroyed** in the first cut: no fresh answer, s | 0.7 | 0.1 | | | | 43 | 23 | 9 | 0 | 25 | **An easy case:** it had been spared before, and had only replicas. |
+| **The scan after both cuts,** send to answer, ms | | 37 | 548 | 952 | p99 1,739 | 29 | 13 | 6 | 1 | 51 | The controller changed its leader twice, and nodes were left out 13 times in 140 s. |
+
+All 217,081 answers were right. No node stopped, and no ring epoch began after the first. No node had a full collection, or more than 1,265 MiB resident.
+The builds' threads ran for 9 and 11 s on the mean node, from which the cuts' limits are counted as before. We did not run 30,000 links a second, or the faster scans.
+
+### What we learned
+
+- **Both targets are still missed:** a p99 of 1.4 s against 0.5, and of 1.6 s beside a cut against 1. The median is half of the last table's, on better machines.
+- **The long outages have gone.** Copying a base had cost 32 s, and a lost machine 10 s. In ten minutes with two cuts and two faults, no minute had a p99 above 1.9 s.
+- **A cut now takes six or seven times its limit,** while a third of each core is idle. It waits for short replies, and over a third of its time is the catching up.
+- **G1 pauses too.** After the fill, the 63 nodes had 538 pauses over 100 ms in 13 minutes, and three over 200. Those that we looked at were mostly the end of a marking. That is now the commonest pause.
+- **The nodes wait more than ever,** 56% of the time in the plain scan.
+
+### What stands in the way
+
+1. A round has 16 hops in a row, and each waits for the worst of many machines. Rounds must overlap.
+2. A machine that loses half of its time is left out only after a round is overdue. Leaving it out then costs a repeat.
+3. G1's marking ends with a pause of over 100 ms. We suspect the unloading of classes and code, and have not tried turning that off.
+4. The slowest acknowledgements came when the controller changed its leader. A weak member should leave without that cost.
