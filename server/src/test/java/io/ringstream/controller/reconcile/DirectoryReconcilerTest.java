@@ -109,6 +109,10 @@ class DirectoryReconcilerTest {
     assertThat(reconcile().replicas(0)).containsExactly(0, 1, 2);
     assertThat(reconciler.initial(metadata).partitions()).containsExactly(List.of(0, 1, 2));
 
+    freeBytes = 3_000;
+    report(-1, 2, 2, 0);
+    assertThat(reconcile().replicas(0)).as("it fits, but could not grow").containsExactly(0, 1, 2);
+
     freeBytes = 4_500;
     report(-1, 2, 2, 0);
     assertThat(reconciler.initial(metadata).partitions()).allMatch(nodes -> nodes.contains(3));
