@@ -102,6 +102,18 @@ With `SCHED_FIFO` a median round took 104 ms against 159, and a question 220 aga
 In each stall that we looked at, the JVM's thread that deflates monitors was waiting for the core. We suspect that the spinning waits for it, over the lock of the selector's wake-up. That is not proved.
 The JVM spins for ordinary threads in more places than we can list, so the code is only `real-time.patch`. Netty's native transport has no such lock, and is the next thing to try.
 
+### What it costs a small cluster
+
+Eight pinned, cold nodes on one machine took a scan of 900,000 links a second, which saturates them. The figures are for 15 s after the first 20, in three alternating runs. The later build has all changes of this entry and the short replies, with the boost that small clusters no longer get.
+
+| | Before, `4680a9f4` | After, `2e1808dc` |
+|---|---|---|
+| Send to answer, p99, s | 10.3, 1.8, 2.4 | **4.8, 5.0, 9.7** |
+| The longest gap, s | 1.4, 0.3, 1.0 | **3.5, 2.6, 2.5** |
+| CPU, µs a link | 7.1, 7.9, 6.9 | 7.0, 6.5, 5.9 |
+
+**The gaps were longer in every run.** We suspect that eras retire late, since the directory's thread has a lower priority and shorter replies. Small clusters still have both, and this was not repeated without the boost.
+
 ## Hubs against the grid
 
 | Median, ms | Hubs | Grid |
@@ -122,7 +134,7 @@ It acted twice in 160 s, and chose the two machines with the most stolen time. I
 ## A cold cluster
 
 A cluster was founded, and got the full scan 30 s later. It began no new ring epoch, since the head now [repeats a round](redoing-rounds.md) without a late node. The longest gap was 6 s, and from the 40th second on the p99 was 2 s or less.
-We cannot say how much of that is due to the priorities.
+We cannot say how much of that is due to the priorities. [On another set of machines](where-the-time-goes.md#with-standbys-and-traced-rounds-at-c0bd92b2) there was no replay either, but answers stayed late for over two minutes.
 A restart of all nodes with a billion links, under 600,000 a second, had gaps of up to 8.5 s, and was fresh again 40 s after the load began.
 
 ## What stands in the way

@@ -148,10 +148,13 @@ One scan of 900,000 links a second over 40,000 connections outlasted that cut an
 | … send to answer, ms | | 37 | 681 | 1,074 | p99 1,540 | | | | | | |
 | **A machine frozen** for 30 s: no fresh answer, s | 1.1 | 0.1 | | | | 38 | 18 | 7 | 1 | 36 | It had homes, and led two shards. The slowest link took 2.9 s from sending to its answer. |
 | **A machine destroyed** in the first cut: no fresh answer, s | 0.7 | 0.1 | | | | 43 | 23 | 9 | 0 | 25 | **An easy case:** it had been spared before, and had only replicas. |
-| **The scan after both cuts,** send to answer, ms | | 37 | 548 | 952 | p99 1,739 | 29 | 13 | 6 | 1 | 51 | The controller changed its leader twice, and nodes were left out 13 times in 140 s. |
+| **Three machines destroyed,** 40 s apart, in a scan on a fourth set: no fresh answer, s | 0.6, 1.0, 1.0 | 0.1 | | | | 33 | 13 | 7 | 1 | 47 | Each had homes and led a shard. The slowest links took 1.9, 2.9 and 2.7 s. None had the head or the controller. |
+| **The scan after both cuts,** send to answer, ms | | 37 | 548 | 952 | p99 1,739 | 29 | 13 | 6 | 1 | 51 | The controller changed its leader twice, and nodes were left out 10 times in 140 s. |
 
-All 217,081 answers were right. No node stopped, and no ring epoch began after the first. No node had a full collection, or more than 1,265 MiB resident.
+All 217,081 answers were right, and so were the fourth set's 29,397. No node stopped, and no ring epoch began after the first. No node had a full collection, or more than 1,265 MiB resident.
 The builds' threads ran for 9 and 11 s on the mean node, from which the cuts' limits are counted as before. We did not run 30,000 links a second, or the faster scans.
+
+The fourth set was founded 35 s before its scan. It began no second ring epoch either, but it had gaps of 6 s as the scan began and again later, and the p99 was still 10 s from 60 to 135 s into it. We did not find the cause.
 
 ### What we learned
 
