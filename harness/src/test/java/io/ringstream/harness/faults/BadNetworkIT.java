@@ -23,6 +23,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class BadNetworkIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  /** A stage has moved to another node, within its ring epoch. */
+  private static final String TAKEOVER = "has taken over stage";
+
   @Test
   void aNodeMayBeDeafOrDumb() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
@@ -57,12 +60,13 @@ class BadNetworkIT {
                     status -> status.whole() && builder(status) != Ring.serving(status).head()));
         int stage = ring.stages().getLast().host();
         int next = ring.head();
+        long takeovers = drill.nodes.logged(TAKEOVER);
         drill.network.cut(
             (from, to) -> (from == stage && to == next) || (from == next && to == stage));
         drill.nodes.note("the link between nodes " + stage + " and " + next + " is cut");
         drill.awaitProgress(List.of(stage, next));
         long layout = Ring.serving(drill.awaitStatus("a status", _ -> true)).layout();
-        if (layout > ring.layout()) {
+        if (layout > ring.layout() || drill.nodes.logged(TAKEOVER) > takeovers) {
           drill.awaitProgress(List.of(stage, next));
           drill.network.heal();
           newLayouts++;

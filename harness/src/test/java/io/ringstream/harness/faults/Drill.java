@@ -370,7 +370,7 @@ final class Drill implements AutoCloseable {
     network.close();
   }
 
-  private int anyBut(Collection<Integer> absent) {
+  int anyBut(Collection<Integer> absent) {
     List<Integer> present = nodes.all().stream().filter(node -> !absent.contains(node)).toList();
     return present.get(ThreadLocalRandom.current().nextInt(present.size()));
   }

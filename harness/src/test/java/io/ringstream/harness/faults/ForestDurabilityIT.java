@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,24 +114,35 @@ class ForestDurabilityIT {
     }
   }
 
-  /** The builder dies before it has written its era out, so all of that era is fed again. */
+  /**
+   * The builder dies before it has written its era out, and with it the head, from whose log
+   * another node could take over. So all of that era is fed again.
+   */
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(5))) {
       Status.Generation before = drill.serving();
+      int head = before.head();
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
       drill.nodes.pauseNextAt("write *.export.tmp");
       int builder = drill.nodes.awaitPaused(WHOLE_ERA);
 
-      drill.nodes.kill(builder);
+      List<Integer> lost = Stream.of(head, builder).distinct().toList();
+      lost.forEach(drill.nodes::kill);
+      int asked = drill.anyBut(lost);
       drill.watch(
           Duration.ofSeconds(25),
           () ->
-              assertThat(drill.recorder.askAt((builder + 1) % 3, Drill.FRESH_SUMMARY).isSuccess())
+              assertThat(drill.recorder.askAt(asked, Drill.FRESH_SUMMARY).isSuccess())
                   .as("an answer before the replay")
                   .isFalse());
+      drill.awaitStatus(
+          "a replay", lost, status -> Ring.serving(status).layout() > before.layout());
 
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
+      if (head != builder) {
+        drill.nodes.restart(head);
+      }
       drill.awaitServiceWithout(builder);
       drill.recorder.audit(Freshness.FRESH);
       drill.bringBack(builder);

@@ -17,6 +17,9 @@ public final class ReplySize {
   /** A reply that takes so much longer than the quickest has waited in a queue. */
   static final long QUEUED_MILLIS = 25;
 
+  /** On a long line, a reply's own bytes take further round trips, and short ones would crawl. */
+  private static final int FAR_FACTOR = 3;
+
   /** On a line where replies take this long, even a short one is too much. */
   static final long SLOW_MILLIS = 1_000;
 
@@ -37,7 +40,8 @@ public final class ReplySize {
     quickestMillis = Math.min(quickestMillis, tookMillis);
     if (tookMillis > SLOW_MILLIS) {
       resize(bytes / 2);
-    } else if (bytes < SHORT_BYTES || tookMillis <= quickestMillis + QUEUED_MILLIS) {
+    } else if (bytes < SHORT_BYTES
+        || tookMillis <= Math.max(quickestMillis + QUEUED_MILLIS, FAR_FACTOR * quickestMillis)) {
       resize(bytes + bytes / 4);
     } else {
       resize(Math.max(SHORT_BYTES, bytes - bytes / 4));
