@@ -136,7 +136,10 @@ public final class Main {
           node,
           watchdog,
           Long.MAX_VALUE,
-          () -> awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst)));
+          () -> {
+            awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst));
+            loops.directory().execute(ThreadPriorities::stepBack);
+          });
     }
     Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);

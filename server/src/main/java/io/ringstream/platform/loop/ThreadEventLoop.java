@@ -48,10 +48,8 @@ public final class ThreadEventLoop implements EventLoop {
                   deferring(name, pacer::startTask);
               case EventLoops.QUERY -> deferring(name, new OptionalWorkPacer(cores)::startTask);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name), pacer);
-              case EventLoops.RING, EventLoops.FEED, EventLoops.HOME -> preferred(name);
-              case EventLoops.DIRECTORY ->
-                  new ThreadEventLoop(
-                      name, ThreadPriorities.steady(Thread.ofPlatform().name(name)), null);
+              case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
+                  preferred(name);
               default ->
                   new ThreadEventLoop(
                       name, Thread.ofPlatform().name(name).factory(), pacer::startTask);

@@ -45,22 +45,6 @@ public final class ThreadPriorities {
   }
 
   /**
-   * Creates threads for work that the ring needs done within seconds. They go before the parser,
-   * which adds to that work, but on one core they do not hold up a round.
-   */
-  public static ThreadFactory steady(Thread.Builder builder) {
-    if (!SHARE_ONE_CORE) {
-      return high(builder);
-    }
-    return work ->
-        builder.unstarted(
-            () -> {
-              takeLongerTurns();
-              work.run();
-            });
-  }
-
-  /**
    * Creates threads of high priority, if the system allows, for the work that every round waits
    * for. All have the same, because the ring is no faster than the slowest of them.
    */
@@ -89,6 +73,17 @@ public final class ThreadPriorities {
   public static void stayFirst() {
     if (SHARE_ONE_CORE) {
       raise(USUAL_NICENESS + PRIORITY_BOOST - LinuxSyscalls.niceness());
+    }
+  }
+
+  /**
+   * On one core, gives up a high priority for good. The calling thread still goes before the
+   * parser, which adds to its work, but no longer holds up a round.
+   */
+  public static void stepBack() {
+    if (SHARE_ONE_CORE) {
+      LinuxSyscalls.nice(USUAL_NICENESS - LinuxSyscalls.niceness());
+      takeLongerTurns();
     }
   }
 
