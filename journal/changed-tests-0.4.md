@@ -65,3 +65,14 @@ These are the changes since `96f4163b`, read by someone who made none of them.
 | `RingReconcilerTest` | It lost the known bug of a node with little bandwidth, which `SlowNodeIT` now tests on real processes. |
 
 `EarlyElectionTest` no longer has three tries. Its one try measures the leader's longest pause towards the third member, and is skipped if the machine made that 400 ms or more. It passed 25 of 25 times on a full machine, with none skipped. Nobody else has read that version.
+
+## After the takeovers
+
+Two fault tests had waited for a replay, which [a takeover](taking-over-the-ring.md) now spares the ring. A third failed for a fault in the product.
+
+| Test | What happened | Change |
+|---|---|---|
+| `BadNetworkIT.theRingFindsAWayRoundOneBrokenLink` | Six broken links caused six takeovers, and never the new ring epoch that it counted. | It counts either. |
+| `ForestDurabilityIT.anEraThatTakesLongToReplayIsNotThrownAway` | Another node took the dead builder's stage, and answered. | It kills the head too, and so needs five nodes. It now also requires that a replay began. |
+| `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Replies now also grow while they take under three times the quickest. |
+| `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |

@@ -85,7 +85,7 @@ Mean ms of a round, in three runs. Niceness is that of the round's threads, of t
 | Real time for the round's threads | 116 | | 157, and a median of 110 against 167 |
 
 Beyond −10, niceness gains nothing that we could tell from the noise. Linux gives every thread that wakes a turn of up to a tick, however small its weight, and the tunnel is in another group.
-On one core the round's threads now have −10. The directory's has niceness 0 and does not preempt. That is between the variants above, and keeps it before the parser, which a saturated node needs.
+On one core the round's threads now have −10. The directory's has niceness 0 and does not preempt. Both hold only from 24 members on. That is between the variants above, and keeps it before the parser, which a saturated node needs.
 
 **The main loop rises with them.** Beside a cut, −10 took acknowledgements from 324/2,050 ms to 265/1,461 (median/p99). Raising Ratis's and HTTP's threads too gained no more.
 
@@ -112,7 +112,7 @@ Eight pinned, cold nodes on one machine took a scan of 900,000 links a second, w
 | The longest gap, s | 1.4, 0.3, 1.0 | **3.5, 2.6, 2.5** |
 | CPU, µs a link | 7.1, 7.9, 6.9 | 7.0, 6.5, 5.9 |
 
-**The gaps were longer in every run.** We suspect that eras retire late, since the directory's thread has a lower priority and shorter replies. Small clusters still have both, and this was not repeated without the boost.
+**The gaps were longer in every run.** We suspect that eras retire late, since the directory's thread has a lower priority and shorter replies. Small clusters have since got all their old priorities back. They keep the short replies, and the run was not repeated.
 
 ## Hubs against the grid
 
