@@ -72,7 +72,8 @@ final class PartitionReplica {
   /** The size of the file that the ledger last refused, or 0 if it has not refused the last. */
   private long refusedBytes;
 
-  private final ReplySize replySize = new ReplySize(MAX_FETCH_PAGES * PagedFile.PAGE_BYTES);
+  private final ReplySize replySize =
+      new ReplySize(MAX_FETCH_PAGES * PagedFile.PAGE_BYTES, FETCH_TIMEOUT_MILLIS / 2);
 
   private long scrubbedPages;
   private long nextScrubMillis;

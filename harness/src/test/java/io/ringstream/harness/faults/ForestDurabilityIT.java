@@ -129,6 +129,8 @@ class ForestDurabilityIT {
 
       List<Integer> lost = Stream.of(head, builder).distinct().toList();
       lost.forEach(drill.nodes::kill);
+      drill.awaitStatus(
+          "a replay", lost, status -> Ring.serving(status).layout() > before.layout());
       int asked = drill.anyBut(lost);
       drill.watch(
           Duration.ofSeconds(25),
@@ -136,8 +138,6 @@ class ForestDurabilityIT {
               assertThat(drill.recorder.askAt(asked, Drill.FRESH_SUMMARY).isSuccess())
                   .as("an answer before the replay")
                   .isFalse());
-      drill.awaitStatus(
-          "a replay", lost, status -> Ring.serving(status).layout() > before.layout());
 
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
       if (head != builder) {

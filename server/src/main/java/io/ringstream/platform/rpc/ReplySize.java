@@ -17,17 +17,26 @@ public final class ReplySize {
   /** A reply that takes so much longer than the quickest has waited in a queue. */
   static final long QUEUED_MILLIS = 25;
 
-  /** On a long line, a reply's own bytes take further round trips, and short ones would crawl. */
-  private static final int FAR_FACTOR = 3;
+  /** If even the quickest reply takes so long, the line is far or narrow, and short ones crawl. */
+  private static final long FAR_MILLIS = 100;
 
   /** On a line where replies take this long, even a short one is too much. */
   static final long SLOW_MILLIS = 1_000;
 
   private final int maxBytes;
+  private final long slowMillis;
   private int bytes;
-  private long quickestMillis = SLOW_MILLIS;
+  private long quickestMillis = Long.MAX_VALUE;
 
   public ReplySize(long memoryBytes) {
+    this(memoryBytes, SLOW_MILLIS);
+  }
+
+  /**
+   * For a transfer that the ring itself waits for, and whose replies may take {@code slowMillis}.
+   */
+  public ReplySize(long memoryBytes, long slowMillis) {
+    this.slowMillis = slowMillis;
     this.maxBytes = Math.clamp(memoryBytes, MIN_BYTES, MAX_BYTES);
     this.bytes = Math.min(maxBytes, SHORT_BYTES);
   }
@@ -38,10 +47,11 @@ public final class ReplySize {
 
   public void replied(long tookMillis) {
     quickestMillis = Math.min(quickestMillis, tookMillis);
-    if (tookMillis > SLOW_MILLIS) {
+    if (tookMillis > slowMillis) {
       resize(bytes / 2);
-    } else if (bytes < SHORT_BYTES
-        || tookMillis <= Math.max(quickestMillis + QUEUED_MILLIS, FAR_FACTOR * quickestMillis)) {
+    } else if (quickestMillis >= FAR_MILLIS) {
+      resize(tookMillis < slowMillis / 3 ? 2 * bytes : bytes + bytes / 4);
+    } else if (bytes < SHORT_BYTES || tookMillis <= quickestMillis + QUEUED_MILLIS) {
       resize(bytes + bytes / 4);
     } else {
       resize(Math.max(SHORT_BYTES, bytes - bytes / 4));
@@ -50,7 +60,7 @@ public final class ReplySize {
 
   /** A quick refusal says nothing about the line. */
   public void failed(long tookMillis) {
-    if (tookMillis > SLOW_MILLIS) {
+    if (tookMillis > slowMillis) {
       resize(bytes / 4);
     }
   }
