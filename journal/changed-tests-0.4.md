@@ -74,5 +74,5 @@ Two fault tests had waited for a replay, which [a takeover](taking-over-the-ring
 |---|---|---|
 | `BadNetworkIT.theRingFindsAWayRoundOneBrokenLink` | Six broken links caused six takeovers, and never the new ring epoch that it counted. | It counts either. |
 | `ForestDurabilityIT.anEraThatTakesLongToReplayIsNotThrownAway` | Another node took the dead builder's stage, and answered. | It kills the head too, and so needs five nodes. It now also requires that a replay began. |
-| `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Allowing three times the quickest did not help. So replies are now kept short only where the quickest takes under 100 ms, and the directory's may again take half of their timeout. |
+| `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Two rules that went by the quickest reply did not help, probably because that comes from the node itself. With the earlier code the build took 46 s. So only a large cluster now keeps its replies short. |
 | `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |

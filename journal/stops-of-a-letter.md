@@ -112,7 +112,7 @@ Eight pinned, cold nodes on one machine took a scan of 900,000 links a second, w
 | The longest gap, s | 1.4, 0.3, 1.0 | **3.5, 2.6, 2.5** |
 | CPU, µs a link | 7.1, 7.9, 6.9 | 7.0, 6.5, 5.9 |
 
-**The gaps were longer in every run.** We suspect that eras retire late, since the directory's thread has a lower priority and shorter replies. Small clusters have since got all their old priorities back. They keep the short replies, and the run was not repeated.
+**The gaps were longer in every run.** We suspect that eras retire late, since the directory's thread has a lower priority and shorter replies. Small clusters have since got their old priorities and long replies back. The run was not repeated.
 
 ## Hubs against the grid
 

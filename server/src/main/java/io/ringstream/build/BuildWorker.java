@@ -181,7 +181,11 @@ public final class BuildWorker {
   private ReplySize replySize(RunTask request) {
     return replySizes.computeIfAbsent(
         new Build(request.id().generation(), request.spec().memoryBytes()),
-        build -> new ReplySize(build.memoryBytes()));
+        build ->
+            new ReplySize(
+                build.memoryBytes(),
+                ReplySize.SLOW_MILLIS,
+                () -> metadataCache.metadata().isLarge()));
   }
 
   private TaskDriver readLinks(RunTask request, OutputWriter output, Runnable wake) {

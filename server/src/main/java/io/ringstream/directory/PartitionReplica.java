@@ -73,7 +73,10 @@ final class PartitionReplica {
   private long refusedBytes;
 
   private final ReplySize replySize =
-      new ReplySize(MAX_FETCH_PAGES * PagedFile.PAGE_BYTES, FETCH_TIMEOUT_MILLIS / 2);
+      new ReplySize(
+          MAX_FETCH_PAGES * PagedFile.PAGE_BYTES,
+          FETCH_TIMEOUT_MILLIS / 2,
+          this::isInALargeCluster);
 
   private long scrubbedPages;
   private long nextScrubMillis;
@@ -435,5 +438,9 @@ final class PartitionReplica {
         }
       }
     }
+  }
+
+  private boolean isInALargeCluster() {
+    return directory.metadataCache().metadata().isLarge();
   }
 }

@@ -1,5 +1,7 @@
 package io.ringstream.platform.rpc;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * How much a long transfer asks of its source at once. A round's letters wait behind its replies in
  * every queue that they share: the connection, the network's thread and the kernel. So replies grow
@@ -17,25 +19,24 @@ public final class ReplySize {
   /** A reply that takes so much longer than the quickest has waited in a queue. */
   static final long QUEUED_MILLIS = 25;
 
-  /** If even the quickest reply takes so long, the line is far or narrow, and short ones crawl. */
-  private static final long FAR_MILLIS = 100;
-
   /** On a line where replies take this long, even a short one is too much. */
-  static final long SLOW_MILLIS = 1_000;
+  public static final long SLOW_MILLIS = 1_000;
 
   private final int maxBytes;
   private final long slowMillis;
+  private final BooleanSupplier givesWay;
   private int bytes;
   private long quickestMillis = Long.MAX_VALUE;
 
-  public ReplySize(long memoryBytes) {
-    this(memoryBytes, SLOW_MILLIS);
-  }
-
   /**
-   * For a transfer that the ring itself waits for, and whose replies may take {@code slowMillis}.
+   * Begins with short replies.
+   *
+   * @param slowMillis replies shrink when they take longer
+   * @param givesWay whether rounds come first. They do in a large cluster, where some queue always
+   *     holds them up. On a long line, short replies would crawl.
    */
-  public ReplySize(long memoryBytes, long slowMillis) {
+  public ReplySize(long memoryBytes, long slowMillis, BooleanSupplier givesWay) {
+    this.givesWay = givesWay;
     this.slowMillis = slowMillis;
     this.maxBytes = Math.clamp(memoryBytes, MIN_BYTES, MAX_BYTES);
     this.bytes = Math.min(maxBytes, SHORT_BYTES);
@@ -49,7 +50,7 @@ public final class ReplySize {
     quickestMillis = Math.min(quickestMillis, tookMillis);
     if (tookMillis > slowMillis) {
       resize(bytes / 2);
-    } else if (quickestMillis >= FAR_MILLIS) {
+    } else if (!givesWay.getAsBoolean()) {
       resize(tookMillis < slowMillis / 3 ? 2 * bytes : bytes + bytes / 4);
     } else if (bytes < SHORT_BYTES || tookMillis <= quickestMillis + QUEUED_MILLIS) {
       resize(bytes + bytes / 4);

@@ -6,7 +6,7 @@ import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
 class ReplySizeTest {
-  private final ReplySize size = new ReplySize(Long.MAX_VALUE);
+  private final ReplySize size = new ReplySize(Long.MAX_VALUE, ReplySize.SLOW_MILLIS, () -> true);
 
   @Test
   void distanceAloneDoesNotKeepRepliesShort() {
