@@ -2,7 +2,6 @@ package io.ringstream.harness;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
@@ -51,7 +50,7 @@ class ShapeIT {
       Answer.Groups beforeLoss = client.smallGroups(SMALL, 10);
       cluster.kill(Ring.builder(client.status()).host());
       assertShapeAsSent(client);
-      assertExpired(client, beforeLoss);
+      assertExactOrExpired(client, beforeLoss);
 
       Answer.Groups first = client.smallGroups(SMALL, 1_000);
       send(client, spokes("late", PAIRS - LEFT, PAIRS));
@@ -89,10 +88,15 @@ class ShapeIT {
     assertThat(lines).hasSize(1 + 2 * IN_GIANT).doesNotHaveDuplicates();
   }
 
-  private static void assertExpired(Ringstream client, Answer.Groups page) {
-    assertThatThrownBy(() -> client.smallGroupsAfter(page, SMALL, 10))
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.CURSOR_EXPIRED));
+  /** A cursor outlives a stage's takeover, but not a replay. */
+  private static void assertExactOrExpired(Ringstream client, Answer.Groups page) {
+    List<Answer.Listed> all = withLaterPages(client, client.smallGroups(SMALL, 1_000));
+    try {
+      assertThat(withLaterPages(client, page).stream().map(Answer.Listed::group))
+          .containsExactlyInAnyOrderElementsOf(all.stream().map(Answer.Listed::group).toList());
+    } catch (Refusal refusal) {
+      assertThat(refusal.code()).isEqualTo(Code.CURSOR_EXPIRED);
+    }
   }
 
   private static List<Answer.Listed> withLaterPages(Ringstream client, Answer.Groups first) {

@@ -29,6 +29,7 @@ public record RingTimeline(Counters counters) {
   /** A node that has never run a head exports these metrics too. */
   public void declareMetrics(int self) {
     counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
+    counters.add(Metric.ROUNDS_REPEATED_TOTAL, 0);
     counters.add(Metric.ROUNDS_HELD_UP_TOTAL, 0, self);
     counters.add(Metric.ROUNDS_HELD_UP_SECONDS_TOTAL, Duration.ZERO, self);
     counters.declareHistogram(Metric.ROUND_PHASE_SECONDS, Phase.ROUND);
