@@ -74,6 +74,6 @@ Three tests had waited for a replay, which [a takeover](taking-over-the-ring.md)
 |---|---|---|
 | `BadNetworkIT.theRingFindsAWayRoundOneBrokenLink` | Six broken links caused six takeovers, and never the new ring epoch that it counted. | It counts either. |
 | `ForestDurabilityIT.anEraThatTakesLongToReplayIsNotThrownAway` | Another node took the dead builder's stage, and answered. | It kills the head too, and so needs five nodes. It requires that a replay has begun before its 25 s. A reviewer found it weaker in one way: a shard that the two nodes share is enough to explain the refusals. It also fails if the head moves while it waits. |
-| `ShapeIT` | A cursor outlived the builder's loss. | The cursor must expire, or go on to list exactly the right groups. |
+| `ShapeIT` | A cursor outlived the builder's loss. | The cursor must expire if the ring epoch has changed, and otherwise list exactly the right groups. No test now forces the first case for small groups. |
 | `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Two rules that went by the quickest reply did not help, probably because that comes from the node itself. With the earlier code the build took 46 s. So only a large cluster now keeps its replies short. |
 | `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |

@@ -2,6 +2,7 @@ package io.ringstream.harness;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
@@ -47,10 +48,11 @@ class ShapeIT {
       assertShapeAsSent(client);
       Await.until("a retired stage", client::status, status -> Ring.retiredStages(status) > 0);
 
+      long ringEpoch = Ring.serving(client.status()).layout();
       Answer.Groups beforeLoss = client.smallGroups(SMALL, 10);
       cluster.kill(Ring.builder(client.status()).host());
       assertShapeAsSent(client);
-      assertExactOrExpired(client, beforeLoss);
+      assertExactOrExpired(client, beforeLoss, ringEpoch);
 
       Answer.Groups first = client.smallGroups(SMALL, 1_000);
       send(client, spokes("late", PAIRS - LEFT, PAIRS));
@@ -89,13 +91,15 @@ class ShapeIT {
   }
 
   /** A cursor outlives a stage's takeover, but not a replay. */
-  private static void assertExactOrExpired(Ringstream client, Answer.Groups page) {
-    List<Answer.Listed> all = withLaterPages(client, client.smallGroups(SMALL, 1_000));
-    try {
-      assertThat(withLaterPages(client, page).stream().map(Answer.Listed::group))
-          .containsExactlyInAnyOrderElementsOf(all.stream().map(Answer.Listed::group).toList());
-    } catch (Refusal refusal) {
-      assertThat(refusal.code()).isEqualTo(Code.CURSOR_EXPIRED);
+  private static void assertExactOrExpired(Ringstream client, Answer.Groups page, long ringEpoch) {
+    if (Ring.serving(client.status()).layout() == ringEpoch) {
+      assertThat(withLaterPages(client, page))
+          .containsExactlyInAnyOrderElementsOf(
+              withLaterPages(client, client.smallGroups(SMALL, 1_000)));
+    } else {
+      assertThatThrownBy(() -> client.smallGroupsAfter(page, SMALL, 10))
+          .isInstanceOfSatisfying(
+              Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Code.CURSOR_EXPIRED));
     }
   }
 
