@@ -1,12 +1,24 @@
 """Round trips that the other machine's kernel answers, timed by this one's: no thread of a node takes part."""
-import os, random, socket, struct, sys, time
+
+import random
+import socket
+import struct
+import sys
+import time
+
 hosts = [socket.gethostbyname(each) for each in sys.argv[1:]]
 s = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
-s.setsockopt(socket.SOL_SOCKET, 35, 1); s.setblocking(False)
-def summed(b):
-    t = sum(struct.unpack(f"!{len(b)//2}H", b))
-    while t >> 16: t = (t & 0xFFFF) + (t >> 16)
+s.setsockopt(socket.SOL_SOCKET, 35, 1)
+s.setblocking(False)
+
+
+def summed(b: bytes) -> int:
+    t: int = sum(struct.unpack(f"!{len(b) // 2}H", b))
+    while t >> 16:
+        t = (t & 0xFFFF) + (t >> 16)
     return ~t & 0xFFFF
+
+
 while True:
     time.sleep(random.uniform(0.1, 0.3))
     to = random.randrange(len(hosts))
