@@ -26,7 +26,7 @@ public final class ReplySize {
   private final long slowMillis;
   private final BooleanSupplier givesWay;
   private int bytes;
-  private long quickestMillis = Long.MAX_VALUE;
+  private long quickestMillis = SLOW_MILLIS;
 
   /**
    * Begins with short replies.
@@ -48,7 +48,7 @@ public final class ReplySize {
 
   public void replied(long tookMillis) {
     quickestMillis = Math.min(quickestMillis, tookMillis);
-    if (tookMillis > slowMillis) {
+    if (isSlow(tookMillis)) {
       resize(bytes / 2);
     } else if (!givesWay.getAsBoolean()) {
       resize(tookMillis < slowMillis / 3 ? 2 * bytes : bytes + bytes / 4);
@@ -61,9 +61,13 @@ public final class ReplySize {
 
   /** A quick refusal says nothing about the line. */
   public void failed(long tookMillis) {
-    if (tookMillis > slowMillis) {
+    if (isSlow(tookMillis)) {
       resize(bytes / 4);
     }
+  }
+
+  private boolean isSlow(long tookMillis) {
+    return tookMillis > (givesWay.getAsBoolean() ? SLOW_MILLIS : slowMillis);
   }
 
   private void resize(int wanted) {
