@@ -6,7 +6,7 @@
 
   <groupId>io.ringstream</groupId>
   <artifactId>ringstream</artifactId>
-  <version>0.3.1</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Ringstream</name>
   <description>Keeps the connected groups of an endless stream of links current.</description>

@@ -53,7 +53,7 @@ spec:
               labelSelector: {matchLabels: {app: ringstream}}
       containers:
         - name: node
-          image: registry.example/ringstream:0.3.1 # Build the Containerfile, and name your own registry.
+          image: registry.example/ringstream:0.4.0 # Build the Containerfile, and name your own registry.
           command:
             - bash
             - -ec

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Ringstream
-  version: 0.3.1
+  version: 0.4.0
   summary: Keeps the connected groups of an endless stream of links current.
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |

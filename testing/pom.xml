@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.ringstream</groupId>
     <artifactId>ringstream</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>ringstream-testing</artifactId>
