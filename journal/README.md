@@ -254,6 +254,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [A second replica gets every bind, so a home moves between two rounds](standby-homes.md) | Yes | Before and after |
 | [Another node takes over a stage or the head](taking-over-the-ring.md) | Yes | Before and after |
 | [The stops of a letter](stops-of-a-letter.md) | Yes | Rivals, in turns on 64 machines |
+| [The slowest rounds](slowest-rounds.md) | Yes | Rivals, in turns on 64 machines |
 | [Profiles of whole nodes](profiles-of-whole-nodes.md) | Yes | Before and after |
 | [The table of pairs is part of a base, and a job forgets what is within its reach](table-of-pairs.md) | Yes, behind a setting | Alternating runs, at a fourteenth of the full size |
 | [Solving the groups over the anchors](solving-over-anchors.md) | Yes, behind a setting | Before and after |
