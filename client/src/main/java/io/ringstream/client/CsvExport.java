@@ -81,7 +81,17 @@ record CsvExport(Consumer<String> lines) implements Export {
 
   /** A node that loads the file restores spelled-out characters, so their mark is spelled out. */
   private static String cell(String text) {
-    String guarded = FORMULA.matcher(text).replaceAll("$1'").replace("‹", "‹U+2039›");
-    return '"' + guarded.replace("\"", "\"\"") + '"';
+    String guarded = isPlain(text) ? text : FORMULA.matcher(text).replaceAll("$1'");
+    return '"' + guarded.replace("‹", "‹U+2039›").replace("\"", "\"\"") + '"';
+  }
+
+  /** Most cells are, and the search for a formula would take a quarter of an export's time. */
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == ';' || text.charAt(i) < ' ') {
+        return false;
+      }
+    }
+    return text.isEmpty() || Character.isLetterOrDigit(text.charAt(0));
   }
 }
