@@ -34,7 +34,7 @@ class PinnedNamesTest {
 
   /** By the newest release in the changelog, the feature level whose formats are then fixed. */
   private static final Map<String, Integer> RELEASED_LEVELS =
-      Map.of("0.2.1", 0, "0.3.0", 1, "0.3.1", 2);
+      Map.of("0.2.1", 0, "0.3.0", 1, "0.3.1", 2, "0.4.0", 3);
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
