@@ -77,3 +77,5 @@ Three tests had waited for a replay, which [a takeover](taking-over-the-ring.md)
 | `ShapeIT` | A cursor outlived the builder's loss. | The cursor must expire if the ring epoch has changed, and otherwise list exactly the right groups. No test now forces the first case for small groups. |
 | `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Two rules that went by the quickest reply did not help, probably because that comes from the node itself. With the earlier code the build took 46 s. So only a large cluster now keeps its replies short. |
 | `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |
+
+`PairTableIT` failed once for [a fault in the product](bugs/a-fold-never-begins-after-an-early-checkpoint.md). It has since gained one more cut before its faults, which must drop links and be purged. No limit, fault or assertion was changed.

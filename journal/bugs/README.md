@@ -168,6 +168,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 
 ## Cuts, holds, mutes and taggings
 
+- [A fold never began after an early checkpoint](a-fold-never-begins-after-an-early-checkpoint.md)
 - [A purge lost an added tag if the link was sent with a tag such as "2 keep"](tag-lost-at-purge-if-a-sent-tag-looks-numbered.md)
 - [A cluster of one forgot a hold that its own copy of the metadata still had](sole-member-forgets-a-change-that-its-node-has-seen.md)
 - [Analysts took all 64 places of the queue by lifting mutes](analysts-fill-the-whole-job-queue-by-lifting-mutes.md)

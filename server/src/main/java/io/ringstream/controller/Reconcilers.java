@@ -57,7 +57,7 @@ final class Reconcilers {
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
     this.replicas = new ReplicaReconciler(liveness, config.replaceAfter());
     this.routing = new RoutingReconciler(liveness, loop::nowMillis);
-    var planner = new FoldPlanner(config.foldEvery());
+    var planner = new FoldPlanner(config.foldEvery(), ringProgress);
     this.builds = new BuildReconciler(endpoint, liveness, planner);
     this.folds =
         new BackgroundFolds(planner, liveness, ringProgress, rebuilder::isLost, loop::nowMillis);

@@ -60,7 +60,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
       new ViewReconciler(
           liveness,
           rings,
-          new BuildReconciler(null, liveness, new FoldPlanner(null)),
+          new BuildReconciler(null, liveness, new FoldPlanner(null, rings)),
           this::isLost,
           loop::nowMillis,
           64_000);

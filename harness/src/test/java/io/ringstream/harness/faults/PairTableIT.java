@@ -48,14 +48,18 @@ class PairTableIT {
       drill.awaitStatus(
           "a table of pairs",
           status -> status.generations().size() == 1 && status.generations().getFirst().id() > 1);
+      // That fold may have begun before the last links, and another would then take a cut's place.
+      // A cut's table has all links so far, and a fold that is under way gives way to it.
+      var levelling = cutByName(grind, Step.values().length);
+      assertThat(drill.carryOut(levelling).dropped()).isPositive();
+      drill.awaitPurged(levelling);
       List<Path> disks = drill.nodes.all().stream().map(drill.nodes::copyDisk).toList();
       for (Step step : Step.values()) {
         sent += BATCHES_PER_CUT;
         send(drill, (double) sent / grind.batches());
         long next = drill.serving().id() + 1;
         drill.nodes.pauseNextAt(step.call.formatted(next));
-        int entity = grind.batch(step.ordinal()).src()[0];
-        var cut = Instruction.cut("name-" + step.ordinal(), Rule.touches(grind, entity));
+        var cut = cutByName(grind, step.ordinal());
         drill.recorder.job(cut);
         int victim = drill.nodes.awaitPaused();
         Runnable end = step.fault.beginWhilePaused(drill, victim, disks.get(victim));
@@ -72,6 +76,10 @@ class PairTableIT {
       }
       drill.finish();
     }
+  }
+
+  private static Instruction cutByName(Grind grind, int batch) {
+    return Instruction.cut("name-" + batch, Rule.touches(grind, grind.batch(batch).src()[0]));
   }
 
   private static void send(Drill drill, double share) {

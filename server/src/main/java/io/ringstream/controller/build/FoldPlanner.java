@@ -2,6 +2,7 @@ package io.ringstream.controller.build;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param foldEvery the least time from one build to a fold, or null if no base is to have a table
  */
-public record FoldPlanner(@Nullable Duration foldEvery) {
+public record FoldPlanner(@Nullable Duration foldEvery, HeadReportTracker rings) {
   /**
    * With fewer links for each entity, the table is about as large as they are, and saves nothing.
    */
@@ -34,12 +35,13 @@ public record FoldPlanner(@Nullable Duration foldEvery) {
   boolean wantsTable(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();
-    RingCheckpoint saved = pendingState.checkpoint(serving);
+    // An idle ring ends no era, so its last checkpoint can stay far behind it for good.
+    RingCheckpoint reached = rings.progress(serving).orElse(pendingState.checkpoint(serving));
     return foldEvery != null
         && metadata.featureLevel() >= FeatureLevels.THIRD
         && metadata.inheritance().migration().areLinksFinal()
         && !metadata.hasOutgrown(serving)
-        && saved.links() >= MIN_LINKS_PER_ENTITY * saved.totals().entities();
+        && reached.links() >= MIN_LINKS_PER_ENTITY * reached.totals().entities();
   }
 
   /** The new generation, with a base to build from the links saved so far. */

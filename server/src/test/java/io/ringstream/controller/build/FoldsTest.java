@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -15,6 +17,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TableFold;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.predicate.compile.PredicateCompiler;
@@ -31,15 +34,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FoldsTest {
   private static final long LINKS = 1_000;
 
-  private final FoldPlanner planner = new FoldPlanner(Duration.ofMinutes(10));
+  private static final Duration FOLD_EVERY = Duration.ofMinutes(10);
+
   private long nowMillis;
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final HeadReportTracker rings = new HeadReportTracker(() -> nowMillis);
+  private final FoldPlanner planner = new FoldPlanner(FOLD_EVERY, rings);
   private final BackgroundFolds folds =
-      new BackgroundFolds(
-          planner,
-          new NodeLiveness(() -> nowMillis),
-          new HeadReportTracker(() -> nowMillis),
-          _ -> false,
-          () -> nowMillis);
+      new BackgroundFolds(planner, liveness, rings, _ -> false, () -> nowMillis);
 
   @ParameterizedTest
   @CsvSource(
@@ -60,6 +62,23 @@ class FoldsTest {
     ForestGeneration planned = planner.plan(stateOf(metadata, LINKS), nextIn(metadata));
 
     assertThat(planned.directory().fold() != null).isEqualTo(follows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 600, true", "100, 5000, false"})
+  void aFoldGoesByTheLinksSoFarAndNotByTheLastCheckpoint(
+      long entitiesAtCheckpoint, long entitiesNow, boolean begins) {
+    ClusterMetadata metadata = serving(entitiesAtCheckpoint);
+    ForestGeneration serving = metadata.forests().serving();
+    long links = 10 * LINKS;
+    nowMillis += FOLD_EVERY.toMillis();
+    var reached =
+        new RingCheckpoint(
+            1, new long[] {links}, links, JobMatchCounts.NONE, totals(entitiesNow), List.of());
+    rings.heard(serving.ringEpochId(), reached, 1);
+    liveness.heard(0, wholeWith(serving));
+
+    assertThat(foldsOn(metadata, links)).isEqualTo(begins);
   }
 
   @Test
@@ -93,14 +112,36 @@ class FoldsTest {
 
   private static ClusterMetadata serving(long entities) {
     ClusterMetadata metadata = TestMetadata.laidOut(1, 0);
-    var totals = new ForestTotals(1, entities, entities, 0, 1, List.of(entities));
     var base =
         new ForestBase(
-            new long[] {LINKS}, LINKS, JobMatchCounts.NONE, totals, 1, new TableFold(null));
+            new long[] {LINKS},
+            LINKS,
+            JobMatchCounts.NONE,
+            totals(entities),
+            1,
+            new TableFold(null));
     ForestGeneration old = metadata.forests().serving();
     return metadata.with(
         old.with(old.directory().withBase(base).withRetired(1, 0))
             .restartedFrom(base.checkpoint()));
+  }
+
+  private static ForestTotals totals(long entities) {
+    return new ForestTotals(1, entities, entities, 0, 1, List.of(entities));
+  }
+
+  private static NodeReport wholeWith(ForestGeneration serving) {
+    var partition = new NodeReport.Partition(serving.id(), 0, 1, 0, false);
+    return new NodeReport(
+        1,
+        1,
+        new NodeReport.Disk(0, false),
+        4,
+        0,
+        List.of(),
+        List.of(),
+        List.of(partition),
+        Status.Delays.NONE);
   }
 
   private static JobRecord cut(String cel) {

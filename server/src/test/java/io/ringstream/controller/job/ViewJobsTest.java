@@ -35,7 +35,8 @@ class ViewJobsTest extends JobQueueFixture {
   /** Each share then holds 4,000 entities. */
   private static final long FILTER_CACHE_BYTES = 64_000;
 
-  private final BuildReconciler builds = new BuildReconciler(null, liveness, new FoldPlanner(null));
+  private final BuildReconciler builds =
+      new BuildReconciler(null, liveness, new FoldPlanner(null, ring));
   private final ViewReconciler views =
       new ViewReconciler(liveness, ring, builds, _ -> false, () -> nowMillis, FILTER_CACHE_BYTES);
 
