@@ -15,14 +15,25 @@ import org.jspecify.annotations.Nullable;
  * Pulls one task's input from the nodes that hold it. Several sources take turns, a block each, so
  * that their round trips overlap, and yet the order does not depend on timing. A source that fails
  * is asked again without end, since the controller finds or makes another copy.
+ *
+ * <p>The bytes in flight are few, since a round's letters wait behind them. Bytes that have arrived
+ * delay nobody, so the other sources are read ahead while one is late. See
+ * journal/reading-ahead-in-a-shuffle.md.
  */
 final class BlockFetcher {
-  private static final int WINDOW_SOURCES = 32;
-
-  /** The others in the window get one short reply each, which in a small step is all they have. */
+  /** So many take turns. Later ones get one short reply each, which in a small step is all. */
   private static final int NEAR_SOURCES = 8;
 
   private static final int SHORT_REPLIES_PER_REPLY = 8;
+
+  /** No later source is asked while this many requests have had no reply. */
+  private static final int MAX_REQUESTS = 32;
+
+  /**
+   * Nor while the later sources' blocks take as much memory as this many of the longest replies.
+   */
+  private static final long REPLIES_AHEAD = 2;
+
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
@@ -36,6 +47,12 @@ final class BlockFetcher {
   private final Deque<Pull> turns = new ArrayDeque<>();
 
   private int admitted;
+
+  /** The first source that has been neither admitted nor asked. */
+  private int unasked;
+
+  private int requests;
+  private long bytesAhead;
   private boolean closed;
 
   /** Whole records of one channel. */
@@ -50,6 +67,7 @@ final class BlockFetcher {
     int received;
     boolean hasMore = true;
     boolean hasFailed;
+    boolean isAdmitted;
 
     Pull(BlockSource source) {
       this.source = source;
@@ -62,6 +80,7 @@ final class BlockFetcher {
     this.onArrival = onArrival;
     this.pulls = task.sources().stream().map(Pull::new).toList();
     this.replySize = replySize;
+    admitSources();
   }
 
   /** The same sources, some of which may have moved to other nodes. */
@@ -114,21 +133,33 @@ final class BlockFetcher {
         && turns.size() < NEAR_SOURCES
         && (turns.isEmpty()
             || turns.element().source.channel() == pulls.get(admitted).source.channel())) {
-      turns.add(pulls.get(admitted++));
+      Pull pull = pulls.get(admitted++);
+      pull.isAdmitted = true;
+      bytesAhead -= pull.bufferedBytes;
+      turns.add(pull);
+      unasked = Math.max(unasked, admitted);
     }
   }
 
   private void requestMore() {
-    turns.forEach(pull -> requestIfShort(pull, replySize.bytes()));
-    pulls
-        .subList(admitted, Math.min(pulls.size(), admitted + WINDOW_SOURCES - turns.size()))
-        .forEach(pull -> requestIfShort(pull, replySize.bytes() / SHORT_REPLIES_PER_REPLY));
+    if (closed) {
+      return;
+    }
+    for (Pull pull : turns) {
+      if (pull.hasMore && pull.inFlight == null && pull.bufferedBytes < replySize.maxBytes()) {
+        request(pull, isAlone(pull) ? replySize.bytesInPlaceOf(NEAR_SOURCES) : replySize.bytes());
+      }
+    }
+    while (unasked < pulls.size()
+        && requests < MAX_REQUESTS
+        && bytesAhead < REPLIES_AHEAD * replySize.maxBytes()) {
+      request(pulls.get(unasked++), replySize.bytes() / SHORT_REPLIES_PER_REPLY);
+    }
   }
 
-  private void requestIfShort(Pull pull, int bytes) {
-    if (!closed && pull.hasMore && pull.inFlight == null && pull.bufferedBytes < bytes) {
-      request(pull, bytes);
-    }
+  /** What a partition left for itself, such as all its names, has one source and one reader. */
+  private boolean isAlone(Pull pull) {
+    return turns.size() == 1 && pull.source.sender().task() == receiver;
   }
 
   private void request(Pull pull, int bytes) {
@@ -136,15 +167,18 @@ final class BlockFetcher {
     EventLoop loop = endpoint.loop();
     long askedMillis = loop.nowMillis();
     pull.inFlight = request;
+    requests++;
     loop.when(
         endpoint.peers().call(pull.source.node(), request, TIMEOUT_MILLIS),
         reply -> {
+          requests--;
           replySize.replied(loop.nowMillis() - askedMillis);
           if (request.equals(pull.inFlight)) {
             received(pull, reply);
           }
         },
         _ -> {
+          requests--;
           replySize.failed(loop.nowMillis() - askedMillis);
           loop.after(RETRY_MILLIS, () -> failed(pull, request));
         });
@@ -158,6 +192,7 @@ final class BlockFetcher {
     for (byte[] block : reply.blocks()) {
       pull.buffered.add(block);
       pull.bufferedBytes += block.length;
+      bytesAhead += pull.isAdmitted ? 0 : block.length;
     }
     requestMore();
     onArrival.run();

@@ -46,6 +46,15 @@ public final class ReplySize {
     return bytes;
   }
 
+  /** For one request that takes the place of that many, and so queues no more than they would. */
+  public int bytesInPlaceOf(int requests) {
+    return givesWay.getAsBoolean() ? Math.min(maxBytes, requests * bytes) : bytes;
+  }
+
+  public int maxBytes() {
+    return maxBytes;
+  }
+
   public void replied(long tookMillis) {
     quickestMillis = Math.min(quickestMillis, tookMillis);
     if (isSlow(tookMillis)) {
