@@ -2347,6 +2347,44 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/changes:
+    get:
+      operationId: changes
+      tags: [questions]
+      summary: How groups have merged and grown
+      description: |
+        A step is the difference between the groups at two watermarks, about a second apart. Steps never overlap, and no group changes between them.
+        A step with a `gap` says that the changes are unknown. A cut's gap replaces all earlier steps.
+        It gets 409 until the upgrade from 0.3.1 is finalized.
+      parameters:
+        - name: after
+          in: query
+          description: Only steps that end above this watermark. Pass the `watermark` of the page before.
+          schema: {type: integer, minimum: 0, default: 0}
+        - name: min_size
+          in: query
+          description: Hides smaller groups.
+          schema: {type: integer, minimum: 1, default: 1}
+        - name: limit
+          in: query
+          description: The most steps. A page of large steps has fewer.
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - name: view
+          in: query
+          description: Read the changes of this view.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The next steps, oldest first, which may be none.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Changes"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/changes/links:
     get:
       operationId: linksAfterExport
@@ -4094,6 +4132,43 @@ components:
       required: [exports]
       properties:
         exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+
+    Changes:
+      type: object
+      required: [watermark, steps]
+      properties:
+        watermark: {type: integer, description: The next `after`. It is never below this one's.}
+        steps:
+          type: array
+          items:
+            type: object
+            description: It has either `gap`, or `omitted` and `groups`.
+            required: [from, to]
+            properties:
+              from: {type: integer}
+              to: {type: integer}
+              gap: {enum: [start, cut, mute, tagging, refresh, rebuild, overflow, expired]}
+              omitted: {type: integer, description: "The groups that were left out. A step has at most 5,000 groups and `was` entries together."}
+              groups:
+                type: array
+                description: Each group at `to` that was no group at `from`. Merges come first, and then the largest.
+                items:
+                  type: object
+                  required: [group, size, was, added, links]
+                  properties:
+                    group: {type: string}
+                    size: {type: integer}
+                    was:
+                      type: array
+                      description: The groups of its members at `from`, the largest first.
+                      items:
+                        type: object
+                        required: [group, size]
+                        properties:
+                          group: {type: string}
+                          size: {type: integer}
+                    added: {type: integer, description: Its new entities.}
+                    links: {type: array, minItems: 1, maxItems: 3, description: "Some of its links that arrived during the step, with the tags that they have now.", items: {$ref: "#/components/schemas/Link"}}
 
     NewLinks:
       type: object

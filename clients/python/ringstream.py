@@ -21,7 +21,7 @@ import time
 import urllib.parse
 import warnings
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 __all__ = ["Client", "Listing", "Mirror", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
@@ -675,6 +675,32 @@ class Client:
             if not page and not follow:
                 return
             if not page:
+                time.sleep(_POLL_SECONDS)
+
+    def changes(
+        self, after: int = 0, *, view: "str | None" = None, min_size: int = 1, follow: bool = False
+    ) -> "Iterator[dict]":
+        """Yields each step that ends above that watermark, in order. Its "to" is the next `after`.
+
+        A step has the "groups" that merged or grew, or else a "gap" that says why they are unknown.
+        With `follow`, it then waits for new ones for ever, through outages too.
+        """
+        while True:
+            query = _query_string({"after": after, "view": view, "min_size": min_size})
+            try:
+                # The page's watermark may only repeat `after`, so it does not count as seen.
+                page = self._nodes.call("GET", "/v1/changes" + query, None, None)
+            except Refusal as refusal:
+                if not (follow and refusal.is_temporary):
+                    raise
+                page = {"steps": [], "watermark": after}
+            for step in page["steps"]:
+                self._see(step["to"])
+                yield step
+            after = page["watermark"]
+            if not page["steps"]:
+                if not follow:
+                    return
                 time.sleep(_POLL_SECONDS)
 
     def _at_sites(self, name, view: "str | None"):

@@ -202,6 +202,21 @@ class ClientTest(unittest.TestCase):
         self.client.delete_export(id)
         self.assertNotIn(id, [each["id"] for each in self.client.exports()])
 
+    def test_changes_tell_of_a_merge(self) -> None:
+        a, b, c, d = (self.hub + end for end in "abcd")
+        self.client.send([{"src": a, "dst": b}, {"src": c, "dst": d}])
+        was = {self.client.group(name)["group"] for name in (a, c)}
+        groups = (group for step in self.client.changes(follow=True) for group in step.get("groups", ()))
+        next(group for group in groups if group["group"] in was)
+
+        self.client.send([{"src": b, "dst": c}])
+
+        merged = next(group for group in groups if group["group"] in was and group["size"] == 4)
+        self.assertEqual({each["group"] for each in merged["was"]}, was)
+        self.assertEqual([(link["src"], link["dst"]) for link in merged["links"]], [(b, c)])
+        self.assertEqual(list(self.client.changes(10**12)), [])
+        self.assertLess(self.client.watermark, 10**12)
+
     def test_a_policy_is_set_and_removed(self):
         policy = {"kind": "aging", "max_links": 10**9, "except_tags": [], "min_age_seconds": 86_400}
         policy["every_seconds"] = 86_400

@@ -27,6 +27,7 @@ import io.ringstream.cli.kafka.KafkaCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
 import io.ringstream.cli.local.TrainCommand;
+import io.ringstream.cli.query.ChangesCommand;
 import io.ringstream.cli.query.ConnectedCommand;
 import io.ringstream.cli.query.ExportCommand;
 import io.ringstream.cli.query.ExportsCommand;
@@ -109,6 +110,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LinksCommand.class,
       ReachCommand.class,
       HistoryCommand.class,
+      ChangesCommand.class,
       PathCommand.class,
       SummaryCommand.class,
       GroupsCommand.class,

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Changes;
 import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Job;
@@ -92,6 +93,8 @@ final class Replies {
       case Job job -> Objects.requireNonNullElse(job.watermark(), job.scope());
       case Jobs.Listing all -> all.jobs().stream().mapToLong(Replies::watermarkOf).max().orElse(0);
       case Alert.Page page -> page.alerts().stream().mapToLong(Alert::watermark).max().orElse(0);
+      // Its own watermark may only repeat what the caller passed.
+      case Changes page -> page.steps().stream().mapToLong(Changes.Step::to).max().orElse(0);
       case NewLinks page -> Objects.requireNonNullElse(page.watermark(), 0L);
       default -> 0;
     };

@@ -450,6 +450,11 @@ public final class Ringstream implements AutoCloseable {
     return new Backups(transport, timeout);
   }
 
+  /** How groups have merged and grown, in this client's view if it has one. */
+  public ChangeFeed changes() {
+    return new ChangeFeed(transport, timeout, view == null ? null : view.id());
+  }
+
   public GraphExports exports() {
     return new GraphExports(transport, timeout);
   }

@@ -2,6 +2,8 @@ package io.ringstream.controller;
 
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Status;
+import io.ringstream.controller.changes.ChangeCollector;
+import io.ringstream.controller.changes.ChangeGaps;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.protocol.BackupMessages.BackupsResponse;
@@ -67,6 +69,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final TimeGuard timeGuard;
   private final ClientMarkCheck clientMarks;
   private final JobLogger jobLogger;
+  private final ChangeCollector changes;
   private final ReconcileSchedule schedule;
 
   ActiveController(
@@ -103,6 +106,9 @@ final class ActiveController implements CommitBatcher.Listener {
     this.polls = new LongPolls(loop, rounds::state, pace);
     this.fence = new ChangeFence(log, loop.nowMillis());
     this.shardReports = new ShardReports(rounds, liveness, ringProgress, fence, loop::nowMillis);
+    this.changes =
+        new ChangeCollector(
+            endpoint, rounds::state, decision -> rounds.pendingRequest(decision, _ -> Done.DONE));
     this.members = new MemberRequests(this, loop);
     this.watches =
         new WatchCoordinator(
@@ -145,6 +151,10 @@ final class ActiveController implements CommitBatcher.Listener {
 
   HeadReportTracker ringProgress() {
     return ringProgress;
+  }
+
+  ChangeCollector changes() {
+    return changes;
   }
 
   ShardReports shardReports() {
@@ -292,6 +302,7 @@ final class ActiveController implements CommitBatcher.Listener {
     if (schedule.takeTurn(pendingState.metadata())) {
       reconcilers.reconcile(pendingState, rounds.state().metadata(), watches.switchGuard());
     }
+    ChangeGaps.write(rounds.state(), pendingState);
   }
 
   @Override

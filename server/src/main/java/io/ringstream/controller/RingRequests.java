@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.changes.StepPages;
+import io.ringstream.controller.protocol.ChangeMessages.ReadChanges;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
@@ -9,12 +11,14 @@ import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.controller.reconcile.RingReconciler;
+import io.ringstream.controller.state.ChangeFeed;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ShardProgress;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of the rings' heads, and of whoever needs the newest watermark. */
 final class RingRequests {
@@ -26,6 +30,8 @@ final class RingRequests {
     endpoint.serve(ReportRingFailure.class, RingRequests::broken);
     endpoint.serve(ReadWatermark.class, (active, _) -> active.rounds().read(RingRequests::newest));
     endpoint.serve(ReadFinalWatermark.class, (active, _) -> readFinal(active));
+    endpoint.serve(
+        ReadChanges.class, (active, ask) -> active.rounds().read(it -> StepPages.read(it, ask)));
   }
 
   private static CompletableFuture<WatermarkResponse> poll(
@@ -35,6 +41,7 @@ final class RingRequests {
         && rounds.state().metadata().forests().generation(poll.ringEpoch()).isPresent()) {
       active.ringProgress().heard(poll.ringEpoch(), poll.progress(), poll.stoodAt());
       active.ringProgress().heard(poll.ringEpoch(), poll.eras());
+      active.changes().heard(poll.ringEpoch(), poll.progress(), poll.eras().ends());
     }
     Function<ControllerState, WatermarkResponse> answer =
         state -> {
@@ -54,11 +61,17 @@ final class RingRequests {
                   .toArray(),
               role,
               generation == null ? 0 : generation.floor(),
-              state.metadata().version());
+              state.metadata().version(),
+              generation == null ? null : stopOf(state, generation));
         };
     return poll.fresh()
         ? rounds.read(answer)
         : active.polls().hold(state -> state.ledger().ringWatermark() > poll.known(), answer);
+  }
+
+  private static long @Nullable [] stopOf(ControllerState state, ForestGeneration generation) {
+    ChangeFeed feed = state.feeds().get(generation.forestId());
+    return feed == null ? null : feed.stopFor(generation);
   }
 
   private static CompletableFuture<Done> extend(ActiveController active, AddStage request) {

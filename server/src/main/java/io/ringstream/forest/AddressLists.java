@@ -121,6 +121,20 @@ final class AddressLists {
     return (int) (zones.size() / ZONE_BYTES);
   }
 
+  long firstLinkOf(int zone) {
+    return zone(zone).firstLink();
+  }
+
+  /** A copy of that zone's pieces. */
+  ByteBuffer piecesOf(int number) {
+    Zone zone = zone(number);
+    return lists.read(zone.offset(), zone.bytes());
+  }
+
+  private Zone zone(int number) {
+    return Zone.read(zones.read((long) number * ZONE_BYTES, ZONE_BYTES));
+  }
+
   private static int firstPlaceOf(int zone) {
     return StageSetPage.FIRST_PIECE + zone * PIECES_PER_ZONE;
   }

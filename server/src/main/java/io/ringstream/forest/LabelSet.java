@@ -45,6 +45,11 @@ public final class LabelSet {
     return size - 1;
   }
 
+  /** The label's number, or else -1. */
+  int find(long high, long low) {
+    return slots[slotOf(high, low)] - 1;
+  }
+
   long[] toArray() {
     return Arrays.copyOf(labels, 2 * size);
   }

@@ -31,6 +31,7 @@ public final class Stage implements AutoCloseable {
   private final GrowingMemory pieceZones = new GrowingMemory();
   private final GrowingMemory lists = new GrowingMemory();
   private final AddressLists addressLists = new AddressLists(pieceZones, lists);
+  private final GroupEventLog events = new GroupEventLog(addressLists);
 
   /** What this stage adds to the number of groups in each of a histogram's buckets. */
   private final long[] groups = new long[GroupSizeHistogram.BUCKETS];
@@ -76,12 +77,13 @@ public final class Stage implements AutoCloseable {
    */
   public Optional<byte[]> passWindow(byte[] encoded) {
     var window = new WindowBundle(encoded);
-    var pass = new WindowPass(this, blocks, ids, window);
+    var pass = new WindowPass(this, blocks, ids, events, window);
     if (sealed) {
       pass.relabel();
       return Optional.of(window.encode());
     }
     pass.build(pieceZones, lists);
+    events.endBundle();
     return Optional.empty();
   }
 
@@ -147,6 +149,14 @@ public final class Stage implements AutoCloseable {
         journal.end(), room, blocks.capacity(), entities, treeLinks, largest, buckets);
   }
 
+  /**
+   * What this stage did to groups with the links between those positions, at both of which a round
+   * must have ended. It forgets all before {@code from}. Empty if it had no room for some of it.
+   */
+  public Optional<GroupEvents> changesBetween(long[] from, long[] to) {
+    return events.between(from, to);
+  }
+
   public MemberAndPathReader reader() {
     journalContents.closeFrame();
     return new MemberAndPathReader(index, blocks, journalContents, addressLists);
@@ -177,6 +187,14 @@ public final class Stage implements AutoCloseable {
     if (srcRoot != dstRoot) {
       int root = blocks.smaller(srcRoot, dstRoot);
       journalContents.addJoin(src, dst, root, blocks.first(root), link);
+      events.joined(
+          ids.high(srcRoot),
+          ids.low(srcRoot),
+          blocks.size(srcRoot),
+          ids.high(dstRoot),
+          ids.low(dstRoot),
+          blocks.size(dstRoot),
+          link);
       joinSets(src, srcRoot, dst, dstRoot);
     }
   }

@@ -3,22 +3,25 @@ package io.ringstream.forest;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.ringstream.forest.WindowBundle.Section;
+import io.ringstream.model.Label;
 
 /** Passes one {@link WindowBundle} through a stage. */
 final class WindowPass {
   private final Stage stage;
   private final UnionFind blocks;
   private final SetIds ids;
+  private final GroupEventLog events;
   private final WindowBundle window;
   private final long[] labels;
 
   /** For each of the window's sets, its block in the stage, if it has one yet. */
   private final int[] found;
 
-  WindowPass(Stage stage, UnionFind blocks, SetIds ids, WindowBundle window) {
+  WindowPass(Stage stage, UnionFind blocks, SetIds ids, GroupEventLog events, WindowBundle window) {
     this.stage = stage;
     this.blocks = blocks;
     this.ids = ids;
+    this.events = events;
     this.window = window;
     this.labels = window.labels();
     this.found = blocks.findAll(labels, labels.length / 2);
@@ -59,9 +62,17 @@ final class WindowPass {
       boolean mayLowerId = code % 2 == 1;
       long high = mayLowerId ? in.getLong() : 0;
       long low = mayLowerId ? in.getLong() : 0;
-      int root = stage.grow(block, code / 2, in.getAddress(), listsOffset + in.get());
-      if (mayLowerId) {
+      long names = code / 2;
+      long first = in.getAddress();
+      int root = stage.grow(block, names, first, listsOffset + in.get());
+      long idHigh = ids.high(root);
+      long idLow = ids.low(root);
+      long sizeBefore = blocks.size(root) - names;
+      if (mayLowerId && Label.isSmaller(high, low, idHigh, idLow)) {
         ids.include(root, high, low);
+        events.grew(idHigh, idLow, sizeBefore, names, first, high, low);
+      } else {
+        events.grew(idHigh, idLow, sizeBefore, names, first);
       }
     }
   }

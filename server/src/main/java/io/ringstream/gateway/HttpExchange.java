@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.ringstream.api.Answer;
+import io.ringstream.api.Changes;
 import io.ringstream.api.Code;
 import io.ringstream.api.Preview;
 import io.ringstream.api.Refusal;
@@ -389,7 +390,12 @@ final class HttpExchange {
               call.revision().ifPresent(this::tellRevision);
               if (failure == null) {
                 call.timeline().ifPresent(this::tellTimeline);
-                watermark = value instanceof Answer found ? Long.valueOf(found.watermark()) : null;
+                watermark =
+                    switch (value) {
+                      case Answer found -> Long.valueOf(found.watermark());
+                      case Changes page -> Long.valueOf(page.watermark());
+                      case null, default -> null;
+                    };
                 writeOnceLogged(call, answer(call, value), deadline);
               } else {
                 deadline.cancel(false);

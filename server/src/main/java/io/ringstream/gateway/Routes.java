@@ -32,6 +32,7 @@ import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.endpoints.AuditEndpoint;
 import io.ringstream.gateway.endpoints.BackupEndpoints;
+import io.ringstream.gateway.endpoints.ChangeEndpoints;
 import io.ringstream.gateway.endpoints.ExportEndpoints;
 import io.ringstream.gateway.endpoints.GroupQueryEndpoints;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
@@ -283,6 +284,14 @@ public final class Routes {
         COSTLY,
         List.of("view", "cursor", "limit"),
         exports::links);
+    add(
+        GET,
+        "/v1/changes",
+        ASK,
+        200,
+        COSTLY,
+        List.of("view", "after", "min_size", "limit"),
+        new ChangeEndpoints(cluster)::steps);
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
     add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, backups::begin);

@@ -75,6 +75,11 @@ public record ForestGeneration(
     return requireNonNull(view);
   }
 
+  /** The key of its forest in {@link Forests#byView}. */
+  public String forestId() {
+    return view == null ? Forest.MAIN_VIEW : view.id();
+  }
+
   public AppliedJobs appliedJobs() {
     return new AppliedJobs(jobsThrough, view == null ? jobsThrough : view.taggingsThrough());
   }

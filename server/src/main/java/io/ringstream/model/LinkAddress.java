@@ -29,6 +29,11 @@ public final class LinkAddress {
     return address & ((1L << POSITION_BITS) - 1);
   }
 
+  /** Whether the link is among those up to these positions. A shard that they lack had none. */
+  public static boolean isBefore(long address, long[] positions) {
+    return shard(address) < positions.length && position(address) < positions[shard(address)];
+  }
+
   public static long dstOf(long link) {
     return link | DST;
   }

@@ -72,10 +72,12 @@ import io.ringstream.query.base.BaseReadService;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
+import io.ringstream.query.stages.ChangeReader;
 import io.ringstream.query.stages.QuestionGatherer;
 import io.ringstream.query.stages.StagedForestReader;
 import io.ringstream.ring.RingNode;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.service.ChangeFeeds;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.Exports;
@@ -473,6 +475,12 @@ public final class Node implements ClusterApi {
         new LinkFeed(
             new LoopRpc(world.peers(), world.loops().query()), metadataCache, groupQueries);
     return asMember(new ExportService(controller, metadataCache, feed));
+  }
+
+  @Override
+  public ChangeFeeds changes() {
+    var endpoint = new LoopRpc(world.peers(), world.loops().query());
+    return asMember(new ChangeReader(endpoint, metadataCache, controller));
   }
 
   @Override

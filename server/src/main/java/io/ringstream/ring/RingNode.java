@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ChangeMessages.FoldChanges;
+import io.ringstream.controller.protocol.ChangeMessages.FoldedChanges;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.GroupEvents;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
@@ -125,6 +128,7 @@ public final class RingNode {
         LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
     endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));
     endpoint.answer(ReadAttempt.class, ask -> head(ask.ringEpoch()).attempt());
+    endpoint.serveReadOnly(FoldChanges.class, this::foldChanges);
     HomeNameResolver.serve(context);
     new StageReadService(
         peers,
@@ -299,6 +303,25 @@ public final class RingNode {
           .thenCompose(_ -> inItsTerm(request, tries - 1, handler));
     }
     return completedFuture(handler.apply(runner.orElseThrow(RingNode::notHere)));
+  }
+
+  /** No ring message waits for the folding. */
+  private CompletableFuture<FoldedChanges> foldChanges(FoldChanges ask) {
+    Optional<GroupEvents> events =
+        runner(ask.ringEpoch(), ask.stage())
+            .filter(runner -> runner.term() == ask.term())
+            .flatMap(StageRunner::stage)
+            .orElseThrow(RingNode::notHere)
+            .changesBetween(ask.from(), ask.to());
+    return context
+        .maintenance()
+        .submitReadOnly(
+            () ->
+                completedFuture(
+                    events
+                        .map(it -> it.fold(ask.earlier(), ask.maxRows()))
+                        .map(it -> new FoldedChanges(it.groups(), it.omitted()))
+                        .orElse(new FoldedChanges(null, 0))));
   }
 
   private Done tell(RingEpochId ringEpoch, Consumer<RingHead> heartbeatResponse) {

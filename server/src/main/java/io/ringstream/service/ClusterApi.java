@@ -60,6 +60,8 @@ public interface ClusterApi extends GraphQueries {
 
   Exports exports();
 
+  ChangeFeeds changes();
+
   Restores restores();
 
   Tokens tokens();

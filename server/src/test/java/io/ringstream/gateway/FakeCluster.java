@@ -6,6 +6,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.ChainRule;
+import io.ringstream.api.Changes;
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
@@ -33,6 +34,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.service.Author;
+import io.ringstream.service.ChangeFeeds;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
@@ -765,6 +767,17 @@ public final class FakeCluster
         return answer(restore, "findRestore");
       }
     };
+  }
+
+  @Override
+  public ChangeFeeds changes() {
+    var link = new Link("a", "b", Instant.EPOCH, "", List.of(), "", "admin", Instant.EPOCH);
+    var group = new Changes.Group("0a", 3, List.of(new Changes.Earlier("0a", 2)), 1, List.of(link));
+    List<Changes.Step> steps =
+        List.of(
+            new Changes.Step(0, 5, Changes.Gap.CUT, null, null),
+            new Changes.Step(5, 7, null, 0L, List.of(group)));
+    return (_, _, _, _, _) -> answer(new Changes(7, steps), "changes");
   }
 
   @Override

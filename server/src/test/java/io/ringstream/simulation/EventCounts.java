@@ -100,6 +100,7 @@ final class EventCounts {
     GROUP_ALERT,
     GROUP_WATCH_AT_SWITCH,
     GROUP_WATCH_PASSED,
+    MERGE_IN_A_STEP,
     CUT_DONE,
     HISTORY_COPIED,
     LINKS_HELD,
@@ -125,6 +126,7 @@ final class EventCounts {
     SMALL_JOB_STRUCK_WHILE_WRITING,
     VIEW_ANSWER,
     VIEW_REFRESHED,
+    VIEW_STEP_JUDGED,
     VIEW_REFRESH_REFUSED,
     VIEW_SPARED,
     VIEW_SWITCHED_WITH_JOB
@@ -132,6 +134,10 @@ final class EventCounts {
 
   void count(Event event) {
     counts[event.ordinal()]++;
+  }
+
+  long of(Event event) {
+    return counts[event.ordinal()];
   }
 
   void add(EventCounts other) {

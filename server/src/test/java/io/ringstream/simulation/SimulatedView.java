@@ -13,11 +13,14 @@ import io.ringstream.simulation.EventCounts.Event;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** One view, as the clients that ask about it know it. */
 final class SimulatedView implements Subject {
@@ -99,6 +102,16 @@ final class SimulatedView implements Subject {
   @Override
   public Graph at(long watermark) {
     return at(watermark, nowByWatermark.get(watermark));
+  }
+
+  /** The truth between those watermarks, where no refresh may lie. Empty if its time is unknown. */
+  Optional<LongFunction<Graph>> throughout(long from, long to) {
+    Set<Instant> nows = Set.copyOf(nowByWatermark.subMap(from, true, to, true).values());
+    assertThat(nows).as("view_now of %s from %d to %d", id, from, to).hasSizeLessThan(2);
+    return nows.stream()
+        .findAny()
+        .or(() -> Optional.of(Host.START).filter(_ -> definition.refreshSeconds() == null))
+        .map(now -> watermark -> at(watermark, now));
   }
 
   View.Definition definition() {

@@ -113,6 +113,8 @@ final class Simulation {
     }
     investigators.start();
     operators.start();
+    var follower = new ChangeFollower(world, fleet, oracle, null);
+    follower.start(() -> true);
     watchers.start();
     holds.start();
     policies.start();
@@ -156,9 +158,11 @@ final class Simulation {
       rollBackTheController();
     }
     demandAnswers(Iterables.concat(analysts.questions(), investigators.questions(true)));
+    demandAllChanges(follower);
     if (world.hasViews()) {
       demand("every view is ready", met -> views.review(word -> lastWord = word, met));
       demandAnswers(views.questions());
+      views.followers().forEach(this::demandAllChanges);
       demand("every view is deleted", views::deleteAll);
     }
 
@@ -378,6 +382,11 @@ final class Simulation {
                   .allMatch(host -> current.containsAll(host.disk().generations())));
         },
         refusal -> tell(met, refusal, false));
+  }
+
+  private void demandAllChanges(ChangeFollower follower) {
+    long newest = oracle.highestSeen();
+    demand("the changes up to watermark " + newest, met -> follower.review(newest, met));
   }
 
   private void demandAFreshAnswer() {

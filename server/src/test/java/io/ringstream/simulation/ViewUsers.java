@@ -13,8 +13,10 @@ import io.ringstream.metadata.ViewScope;
 import io.ringstream.service.Author;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ final class ViewUsers {
   private final Fleet fleet;
   private final Oracle oracle;
   private final List<SimulatedView> views = new ArrayList<>();
+  private final Map<SimulatedView, ChangeFollower> followers = new HashMap<>();
   private final Set<String> failed = new HashSet<>();
   private final Set<Object> noted = new HashSet<>();
 
@@ -62,10 +65,15 @@ final class ViewUsers {
 
   /** One of each kind for each view that should answer. */
   List<Analysts.Question> questions() {
-    return views.stream()
-        .filter(view -> view.exists() && !failed.contains(view.toString()))
-        .flatMap(view -> questionsAbout(view, true).stream())
-        .toList();
+    return answering().flatMap(view -> questionsAbout(view, true).stream()).toList();
+  }
+
+  List<ChangeFollower> followers() {
+    return answering().map(followers::get).toList();
+  }
+
+  private Stream<SimulatedView> answering() {
+    return views.stream().filter(view -> view.exists() && !failed.contains(view.toString()));
   }
 
   /** Deletes one of the views that the cluster has, and says whether it had none. */
@@ -90,7 +98,10 @@ final class ViewUsers {
       world.oneOf(existing).delete();
     }
     views.add(new SimulatedView(world, fleet, oracle, "view-" + views.size()));
-    views.getLast().create();
+    SimulatedView view = views.getLast();
+    view.create();
+    followers.put(view, new ChangeFollower(world, fleet, oracle, view));
+    followers.get(view).start(() -> fleet.isStormy() && (view.exists() || view == views.getLast()));
   }
 
   private void askAny() {

@@ -25,6 +25,7 @@ import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -314,6 +315,7 @@ public final class ControllerMessages {
    * @param leaders for each shard, a node that surely has its links
    * @param epochs for each shard, the epoch that a replica must have reached to be read at these
    *     positions
+   * @param stop positions at which a round must end, because the feed of changes goes on from there
    */
   public record WatermarkResponse(
       long watermark,
@@ -323,7 +325,30 @@ public final class ControllerMessages {
       int[] epochs,
       Role role,
       long floor,
-      long metadataVersion) {}
+      long metadataVersion,
+      @Since(FeatureLevels.THIRD) long @Nullable [] stop) {
+    public WatermarkResponse(
+        long watermark,
+        long freshAt,
+        long[] positions,
+        int[] leaders,
+        int[] epochs,
+        Role role,
+        long floor,
+        long metadataVersion) {
+      this(watermark, freshAt, positions, leaders, epochs, role, floor, metadataVersion, null);
+    }
+
+    /** How far a round may go that begins at those positions. */
+    public long[] limitFrom(long[] start) {
+      return stop != null
+              && !ShardPositions.hasReached(start, stop)
+              && ShardPositions.hasReached(stop, start)
+              && ShardPositions.hasReached(positions, stop)
+          ? ShardPositions.widened(stop, positions.length)
+          : positions;
+    }
+  }
 
   public enum Role {
     SERVING,

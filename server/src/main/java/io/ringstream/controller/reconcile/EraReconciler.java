@@ -2,6 +2,7 @@ package io.ringstream.controller.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.controller.state.ChangeFeed;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -67,9 +68,12 @@ final class EraReconciler {
     int stored = directory.storedStages(metadata, generation);
     int sealed = generation.directory().sealed();
     int retired = generation.directory().retired();
+    ChangeFeed feed = pendingState.feeds().get(generation.forestId());
     for (RingCheckpoint end : ringProgress.eras(generation).ends()) {
       sealed = Math.max(sealed, end.firstStage());
-      if (end.firstStage() > retired && end.firstStage() <= stored) {
+      if (end.firstStage() > retired
+          && end.firstStage() <= stored
+          && (feed == null || !feed.lacks(generation, end.positions()))) {
         retired = end.firstStage();
         pendingState.save(generation, end);
       }

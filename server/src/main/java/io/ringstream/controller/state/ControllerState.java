@@ -8,6 +8,8 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.watch.WatchState;
 import java.util.Collections;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param auditArchived the nodes have the entries up to this one in their archives
  * @param watches with their alerts. They are no part of the metadata either.
  * @param history which active controller committed which of those rounds
+ * @param feeds the changes to the groups of each forest that answers
  */
 public record ControllerState(
     long round,
@@ -36,7 +39,8 @@ public record ControllerState(
     long auditArchived,
     ControllerHistory history,
     Revisions revisions,
-    TimeTrust timeTrust) {
+    TimeTrust timeTrust,
+    @Since(FeatureLevels.THIRD) Map<String, ChangeFeed> feeds) {
   /** A snapshot of version 0.1 has no watches, and one from before 0.3 has no history. */
   public ControllerState {
     watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
@@ -60,7 +64,8 @@ public record ControllerState(
         0,
         ControllerHistory.FOUNDING,
         Revisions.EMPTY,
-        TimeTrust.OF_NEW_CLUSTER);
+        TimeTrust.OF_NEW_CLUSTER,
+        Map.of());
   }
 
   /**

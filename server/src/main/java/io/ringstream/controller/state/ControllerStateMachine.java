@@ -11,6 +11,8 @@ import io.ringstream.metadata.MetadataChange;
 import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.disk.FileContent;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
@@ -18,6 +20,7 @@ import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,8 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
       long auditArchived,
       @Nullable Tenure newTenure,
       List<Revisions.Accepted> accepted,
-      @Nullable TimeTrust timeTrust) {
+      @Nullable TimeTrust timeTrust,
+      @Since(FeatureLevels.THIRD) List<ChangeFeed.Update> feedUpdates) {
     /** An entry of version 0.1 has no changes to watches. */
     public Round {
       watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
@@ -67,7 +71,8 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
           0,
           null,
           List.of(),
-          timeTrust);
+          timeTrust,
+          List.of());
     }
   }
 
@@ -114,7 +119,8 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
             (before == null ? Revisions.EMPTY : before.revisions())
                 .with(next.accepted(), revised.featureLevel()),
             Objects.requireNonNullElse(
-                next.timeTrust(), before == null ? TimeTrust.AFTER_UPGRADE : before.timeTrust()));
+                next.timeTrust(), before == null ? TimeTrust.AFTER_UPGRADE : before.timeTrust()),
+            ChangeFeed.apply(before == null ? Map.of() : before.feeds(), next.feedUpdates()));
     return true;
   }
 

@@ -35,6 +35,8 @@ public final class NextControllerState {
   private final AuditEntryBuilder audit;
   private final PendingRevisions revisions;
   private final List<WatchLogRecord> watchChanges = new ArrayList<>();
+  private final List<ChangeFeed.Update> feedUpdates = new ArrayList<>();
+  private Map<String, ChangeFeed> feeds;
   private WatchState watches;
   private TimeTrust timeTrust;
   private ClusterMetadata metadata;
@@ -51,6 +53,7 @@ public final class NextControllerState {
     this.metadata = before.metadata();
     this.auditArchived = before.auditArchived();
     this.watches = before.watches();
+    this.feeds = before.feeds();
     this.timeTrust = before.timeTrust();
     this.audit = new AuditEntryBuilder(before.audit());
     this.revisions = new PendingRevisions(before.revisions());
@@ -168,6 +171,21 @@ public final class NextControllerState {
     watches = watches.apply(change);
     watchChanges.add(change);
     changed = true;
+  }
+
+  public void change(ChangeFeed.Update update) {
+    feeds = ChangeFeed.apply(feeds, List.of(update));
+    feedUpdates.add(update);
+    changed = true;
+  }
+
+  public Map<String, ChangeFeed> feeds() {
+    return feeds;
+  }
+
+  /** What the feeds add to this round's entry so far. */
+  public long feedBytes() {
+    return feedUpdates.stream().mapToLong(ChangeFeed.Update::bytes).sum();
   }
 
   public long watermark() {
@@ -315,7 +333,8 @@ public final class NextControllerState {
         auditArchived,
         newTenure,
         revisions.accepted(),
-        timeTrust.equals(before.timeTrust()) ? null : timeTrust);
+        timeTrust.equals(before.timeTrust()) ? null : timeTrust,
+        feedUpdates);
   }
 
   private ControllerState.Ledger ledger() {

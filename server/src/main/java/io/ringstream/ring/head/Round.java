@@ -275,6 +275,6 @@ final class Round {
   }
 
   private long limitOf(Range range) {
-    return range.mayGoOn() ? goal.positions()[range.shard()] : range.to();
+    return range.mayGoOn() ? goal.limitFrom(start.positions())[range.shard()] : range.to();
   }
 }

@@ -252,7 +252,8 @@ final class RoundPlanner {
     homesKnowAttempts = attempt != null;
     var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired, attempt);
     long maxLinks = policy.givesWay() && !answersQuestions ? catchUp.beginRound() : Long.MAX_VALUE;
-    List<Range> ranges = homesMustUndo ? List.of() : rangesTowards(target.positions(), maxLinks);
+    List<Range> ranges =
+        homesMustUndo ? List.of() : rangesTowards(target.limitFrom(reached.positions()), maxLinks);
     var round =
         new Round(begun, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
     state = new Feeding(target, round);
