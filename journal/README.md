@@ -265,4 +265,5 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 |---|---|---|
 | [Watches on groups poll, and keep a mark in each](watches-on-groups.md) | Yes | Tests, and single runs |
 | [Since when, and how a group grew](when-and-history.md) | Yes | Tests, and single runs |
+| [The controller pulls the changes to groups from the builder's notes](changes.md) | Yes | Tests; cost before and after |
 | [An export is a build without a generation](exports.md) | Yes | Tests, and single runs |
