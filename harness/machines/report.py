@@ -12,6 +12,15 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 KINDS = {"acknowledgement": "Send to acknowledgement", "question": "A question", "answer": "Send to answer"}
+WAITS = (
+    *KINDS.values(),
+    "A question in a view",
+    "Slowest acknowledgement",
+    "Slowest answer",
+    "No acknowledgement",
+    "No answer",
+)
+SECONDS_BEFORE_A_FAULT = 2
 USES = ("Computing", "Its kernel", "Network", "Stolen", "Disk", "Idle")
 TIMING = re.compile(r"([\w-]+);(?:[^,]*;)?dur=([\d.]+)")
 
@@ -97,24 +106,46 @@ def table(head: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
         print("| " + " | ".join(f"{cell:,.0f}" if isinstance(cell, float) else str(cell) for cell in row) + " |")
 
 
-def report_periods(requests: list[Request], length: int) -> None:
-    origin = requests[0].start
-    periods = defaultdict(list)
-    for request in requests:
-        periods[int(request.start - origin) // length].append(request)
-    answered = sorted(each.start + each.millis / 1000 for each in requests if each.kind == "question")
-    gaps: defaultdict[int, float] = defaultdict(float)
-    for earlier, later in zip(answered, answered[1:]):
-        period = int(earlier - origin) // length
-        gaps[period] = max(gaps[period], 1000 * (later - earlier))
+def longest_gap(requests: list[Request], kind: str, start: float, end: float) -> float:
+    """The most milliseconds between two replies of that kind, of which the first came between those times."""
+    replies = sorted(each.start + each.millis / 1000 for each in requests if each.kind == kind)
+    gaps = (later - earlier for earlier, later in zip(replies, replies[1:]) if start <= earlier < end)
+    return 1000.0 * max(gaps, default=0)
 
-    def spreads(some: list[Request]) -> list[str]:
-        times = [[each.millis for each in some if each.kind == kind] for kind in KINDS]
-        return [f"{at(0.5, millis):,} / {at(0.99, millis):,}" for millis in times]
 
-    rows = [[f"From {period * length} s", *spreads(some), gaps[period]] for period, some in periods.items()]
-    rows.append(["All", *spreads(requests), max(gaps.values(), default=0.0)])
-    table(["Median / p99, ms", *KINDS.values(), "Longest gap"], rows)
+def waits(requests: list[Request], start: float, end: float) -> list[object]:
+    """The cells under WAITS, for the requests that began between those times."""
+    within = [each for each in requests if start <= each.start < end]
+    times = {kind: [each.millis for each in within if each.kind == kind] for kind in (*KINDS, "view")}
+    return [
+        *(f"{at(0.5, millis):,} / {at(0.99, millis):,}" for millis in times.values()),
+        *(float(at(1, times[kind])) for kind in ("acknowledgement", "answer")),
+        *(longest_gap(requests, kind, start, end) for kind in ("acknowledgement", "question")),
+    ]
+
+
+def report_day(traced: list[Request], warm_up: int, period: int) -> None:
+    """Prints the waits of each period and at each fault, and the times of the cuts."""
+    sent = [each.start for each in traced if each.kind == "acknowledgement"]
+    origin, end = sent[0] + warm_up, sent[-1]
+    spans = [("The warm-up", sent[0], origin)] if warm_up else []
+    starts = range(0, max(1, int(end - origin)), period)
+    spans += [(f"From {start} s", origin + start, origin + start + period) for start in starts]
+    spans.append(("All after the warm-up", origin, end))
+    for fault in (each for each in traced if each.kind == "fault"):
+        title = f"Node {fault.node} at {fault.start - origin:.0f} s, {fault.detail}"
+        spans.append((title, fault.start - SECONDS_BEFORE_A_FAULT, fault.start + 0.75 * period))
+    table(["Median / p99, ms", *WAITS], ([title, *waits(traced, since, until)] for title, since, until in spans))
+    for cut, steps in steps_by_cut(traced).items():
+        began = ", ".join(f"{step.start - steps[0].start:.0f} {step.detail.partition(': ')[2]}" for step in steps[1:])
+        print(f"\n{cut} was ordered at {steps[0].start - origin:.0f} s. Seconds after that: {began}.")
+
+
+def steps_by_cut(traced: list[Request]) -> dict[str, list[Request]]:
+    cuts = defaultdict(list)
+    for step in (each for each in traced if each.kind == "step"):
+        cuts[step.detail.partition(": ")[0]].append(step)
+    return cuts
 
 
 def report_slowest(requests: list[Request], kind: str) -> None:
@@ -181,21 +212,22 @@ def report_steps(machines: list[Machine], steps: list[Request]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--traces", type=Path, nargs="+", required=True, help="one for each generator")
-    parser.add_argument("--records", type=Path, nargs="+", required=True, help="one for each machine")
-    parser.add_argument("--skip", type=int, default=0, help="seconds to leave out at the start")
+    parser.add_argument("--traces", type=Path, nargs="+", required=True, help="of all generators, and of the faults")
+    parser.add_argument("--records", type=Path, nargs="*", default=[], help="one for each machine")
+    parser.add_argument("--warm-up", type=int, default=0, help="seconds of the warm-up")
     parser.add_argument("--period", type=int, default=60, help="seconds for each row")
     args = parser.parse_args()
     traced = read_requests(args.traces)
-    requests = [each for each in traced if each.kind in KINDS and each.start >= traced[0].start + args.skip]
+    requests = [each for each in traced if each.kind in KINDS and each.start >= traced[0].start + args.warm_up]
     start, end = requests[0].start, requests[-1].start
     machines = [each for each in map(read_machine, args.records) if each.per_second(start, end)]
-    report_periods(requests, args.period)
+    report_day(traced, args.warm_up, args.period)
     for kind in ("acknowledgement", "question"):
         report_slowest(requests, kind)
-    report_machines(machines, start, end)
-    if steps := [each for each in traced if each.kind == "step"]:
-        report_steps(machines, steps)
+    if machines:
+        report_machines(machines, start, end)
+        for steps in steps_by_cut(traced).values():
+            report_steps(machines, steps[1:])
 
 
 if __name__ == "__main__":

@@ -4,10 +4,13 @@ import io.ringstream.api.Trust;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.recorder.WaryClient;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
@@ -62,6 +65,12 @@ public final class Flood implements Callable<Integer> {
               + " name to each of 1,000 sites in every batch. Default: scan.")
   Traffic traffic = Traffic.SCAN;
 
+  @Option(names = "--first-day", description = "Of a history that is sent in parts. Default: 0.")
+  int firstDay;
+
+  @Option(names = "--days", description = "Of that part. Default: ${DEFAULT-VALUE}.")
+  long days = Sites.HISTORY.toDays();
+
   @Option(names = "--rate", description = "This one's links a second. Default: ${DEFAULT-VALUE}.")
   int rate = 100_000;
 
@@ -87,12 +96,38 @@ public final class Flood implements Callable<Integer> {
       names = "--cut",
       paramLabel = "WEEKS",
       description =
-          "Orders a cut of the oldest 1 or 2 weeks of all generators' history, and times it."
-              + " Either splits groups.")
+          "Orders a cut of the oldest 1 to 3 weeks of all generators' history, and times it."
+              + " The first two split groups.")
   int cutWeeks;
 
   @Option(names = "--cut-at", description = "Seconds into the run. Default: ${DEFAULT-VALUE}.")
   int cutAtSeconds;
+
+  @Option(
+      names = "--cut-sensor",
+      paramLabel = "SITE",
+      description =
+          "Orders a cut of that site's sensor, and times it. Site 999 has one link in 7,000.")
+  @Nullable Integer cutSensor;
+
+  @Option(names = "--cut-sensor-at", description = "Like --cut-at.")
+  int cutSensorAtSeconds;
+
+  @Option(
+      names = "--views",
+      description =
+          "Makes up to 32 views of about 1%% of the links, waits until they are ready, and asks"
+              + " each a question a second. No batch may ever have been mixed.")
+  int views;
+
+  @Option(names = "--watches", description = "Sets two watches, and checks their alerts.")
+  boolean watches;
+
+  @Option(
+      names = "--start",
+      paramLabel = "SECONDS",
+      description = "Since 1970: when the first batch is due. Default: at once.")
+  @Nullable Long startSeconds;
 
   @Option(names = "--analysts", description = "This one's. Default: ${DEFAULT-VALUE}.")
   int analysts = 60;
@@ -112,7 +147,11 @@ public final class Flood implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     if (cutWeeks < 0 || cutWeeks > Sites.WEEKS_TO_CUT || batches() < 1 || periodSeconds < 1) {
-      System.err.println("--cut takes 1 or 2, --period 1 or more, and a run needs 1,000 links.");
+      System.err.println("--cut takes 1 to 3, --period 1 or more, and a run needs 1,000 links.");
+      return 2;
+    }
+    if (cutSensor != null && (cutSensor < 0 || cutSensor >= Sites.SITES)) {
+      System.err.println("--cut-sensor takes 0 to 999.");
       return 2;
     }
     // A refusal for good ends only its own thread, and the run must not pass without that thread.
@@ -123,20 +162,33 @@ public final class Flood implements Callable<Integer> {
         });
     Path file = logFile;
     BatchLog earlier = file != null && Files.exists(file) ? BatchLog.read(file) : BatchLog.EMPTY;
+    if (views > 0 && (traffic == Traffic.MIXED || earlier.kinds().contains(BatchKind.MIXED))) {
+      System.err.println("Answers in views cannot be checked once a batch is mixed.");
+      return 2;
+    }
     SSLContext trust = ca == null ? null : Trust.in(ca);
     List<Endpoint> nodes = urls.stream().map(url -> new Endpoint(url, token, trust)).toList();
-    var trace = new Trace();
-    try (var client = new WaryClient(nodes, connections, TIMEOUT)) {
-      var run = new FloodRun(this, client, earlier, trace);
+    try (var client = new WaryClient(nodes, connections, TIMEOUT);
+        var lines =
+            new PrintWriter(
+                traceFile == null ? Writer.nullWriter() : Files.newBufferedWriter(traceFile))) {
+      var run = new FloodRun(this, client, earlier, new Trace(lines));
       BatchLog log = run.send();
       if (file != null) {
         log.write(file);
       }
-      if (traceFile != null) {
-        trace.write(traceFile);
-      }
+      lines.flush();
       return run.isRight() ? 0 : 1;
     }
+  }
+
+  Duration untilStart() {
+    Instant now = Instant.now();
+    Instant start = startSeconds == null ? now : Instant.ofEpochSecond(startSeconds);
+    if (start.isBefore(now)) {
+      throw new IllegalStateException("The time of --start had passed when the run was ready.");
+    }
+    return Duration.between(now, start);
   }
 
   int batches() {

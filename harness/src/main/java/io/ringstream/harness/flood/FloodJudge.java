@@ -18,8 +18,8 @@ final class FloodJudge {
   private final Map<Tally, long[]> saved = new HashMap<>();
   private final Map<Tally, long[]> dropped = new HashMap<>();
 
-  /** A cut of the oldest weeks that is done. */
-  record Cut(int weeks, long scope, long watermark) {}
+  /** A cut that is done. */
+  record Cut(Drop drop, long scope, long watermark) {}
 
   /** One of a batch's new names. */
   record Name(int batch, int index) {}
@@ -35,6 +35,9 @@ final class FloodJudge {
   }
 
   record Size(Name name, long freshAt, long watermark, long size) implements Claim {}
+
+  /** The size of a name's group in a view that lacks its site. */
+  record Outside(Name name, long freshAt, long watermark, long size) implements Claim {}
 
   record Connected(Name name, long freshAt, long watermark, int site, boolean connected)
       implements Claim {}
@@ -71,6 +74,7 @@ final class FloodJudge {
     return watermark >= claim.freshAt()
         && switch (claim) {
           case Size size -> size.size() == (exists ? sizeOfGroup(site, watermark) : 0);
+          case Outside outside -> outside.size() == 0;
           case Connected pair ->
               pair.connected() == (exists && sitesOfGroup(site, watermark).contains(pair.site()));
         };
@@ -134,7 +138,7 @@ final class FloodJudge {
 
   private long droppedAt(int batch) {
     return cuts.stream()
-        .filter(cut -> log.kinds().get(batch).isWithinWeeks(cut.weeks()))
+        .filter(cut -> cut.drop().covers(sites.siteOf(batch), log.kinds().get(batch)))
         .filter(cut -> log.watermarks()[batch] <= cut.scope())
         .mapToLong(Cut::watermark)
         .min()

@@ -1,8 +1,11 @@
 package io.ringstream.harness.flood;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The traffic of one generator. A batch belongs to one site, unless it is mixed. It has 100 links
@@ -16,7 +19,7 @@ record Sites(int generator) {
   static final int BATCH_LINKS = 1_000;
   static final int SITES_OF_A_REGION = 4;
   static final int SITES_OF_A_PAIR = 2;
-  static final int WEEKS_TO_CUT = 2;
+  static final int WEEKS_TO_CUT = 3;
   static final Duration HISTORY = Duration.ofDays(37);
 
   private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
@@ -26,13 +29,14 @@ record Sites(int generator) {
     return "time < timestamp(\"" + START.plus(WEEK.multipliedBy(weeks)) + "\")";
   }
 
+  static String fromSensors(IntStream sites) {
+    return sites.mapToObj(site -> "sensor == \"tap-" + site + "\"").collect(joining(" || "));
+  }
+
   /** The kind of the ordinary traffic at that time since the history's start. */
   static BatchKind ordinaryAt(Duration age) {
     long week = age.dividedBy(WEEK);
-    if (week >= WEEKS_TO_CUT) {
-      return BatchKind.ORDINARY;
-    }
-    return week == 0 ? BatchKind.FIRST_WEEK : BatchKind.SECOND_WEEK;
+    return week < WEEKS_TO_CUT ? BatchKind.WEEKS.get((int) week) : BatchKind.ORDINARY;
   }
 
   /** Site n gets about 1 / (n + 1) of the batches that are not mixed. */

@@ -1,12 +1,8 @@
 package io.ringstream.harness.flood;
 
 import io.ringstream.harness.history.Exchange;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Each timed request, for harness/machines/report.py to put beside those of other generators. A
@@ -16,7 +12,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Trace {
   private final long originMillis = System.currentTimeMillis();
   private final long originNanos = System.nanoTime();
-  private final Queue<String> lines = new ConcurrentLinkedQueue<>();
+  private final PrintWriter lines;
+
+  Trace(PrintWriter lines) {
+    this.lines = lines;
+  }
 
   void request(String kind, long startNanos, Exchange last) {
     add(
@@ -28,17 +28,14 @@ final class Trace {
   }
 
   /** A step of a cut has begun. */
-  void step(String name) {
-    add(System.nanoTime(), "step", 0, -1, name);
-  }
-
-  void write(Path file) throws IOException {
-    Files.write(file, lines);
+  void step(String cut, String name) {
+    add(System.nanoTime(), "step", 0, -1, cut + ": " + name);
+    lines.flush();
   }
 
   private void add(long startNanos, String kind, long tookNanos, int node, String detail) {
     long start = originMillis + Duration.ofNanos(startNanos - originNanos).toMillis();
     long took = Duration.ofNanos(tookNanos).toMillis();
-    lines.add(start + "\t" + kind + "\t" + took + "\t" + node + "\t" + detail);
+    lines.println(start + "\t" + kind + "\t" + took + "\t" + node + "\t" + detail);
   }
 }
