@@ -225,6 +225,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 
 | Decision | Stands | Evidence |
 |---|---|---|
+| [The hard day, on 64 machines](the-hard-day.md) | Yes | Measured |
 | [Where the time goes on 64 machines](where-the-time-goes.md) | Yes | Measured |
 | [Version 0.4 against 0.3.1, on one machine](performance-0.4.md) | Yes | Before and after |
 | [Nodes get the metadata as changes, and store it off the main loop](metadata-as-changes.md) | Yes | Simulated; no gain in waiting on real nodes |
