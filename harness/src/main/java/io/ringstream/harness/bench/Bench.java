@@ -2,10 +2,12 @@ package io.ringstream.harness.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.faults.Network;
+import io.ringstream.harness.faults.Saboteur;
 import io.ringstream.harness.flood.Flood;
 import io.ringstream.harness.recorder.Share;
 import io.ringstream.harness.team.Coordinator;
@@ -168,7 +170,9 @@ public final class Bench implements Callable<Integer> {
   }
 
   private Result trialOnNewCluster(Offer offer, PortBlock ports, @Nullable Bottleneck bottleneck) {
-    LocalCluster local = LocalCluster.start(cluster.spec(), cluster.dir, ports);
+    boolean sickens = load.outages.stream().anyMatch(outage -> outage.way().sickens());
+    ClusterSpec spec = sickens ? Saboteur.withSickSyncs(cluster.spec()) : cluster.spec();
+    LocalCluster local = LocalCluster.start(spec, cluster.dir, ports);
     boolean keep = true;
     try (local) {
       var trialCluster = new TrialCluster(local.client(), local, bottleneck);

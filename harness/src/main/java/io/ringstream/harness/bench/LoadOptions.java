@@ -126,7 +126,9 @@ final class LoadOptions {
       converter = Outage.Converter.class,
       description =
           "Takes nodes away for five seconds each, spread over the duration, such as"
-              + " kill:head,freeze:home,stop:builder. Nodes are named as for --kill.")
+              + " kill:head,freeze:home,stop:builder. Nodes are named as for --kill. With hang:,"
+              + " hang-log: and crawl:, the node's syncs hang, hang for the controller's log, or take 6 s,"
+              + " for twelve seconds; those need a C compiler. The word add adds a node.")
   List<Outage> outages = List.of();
 
   @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")

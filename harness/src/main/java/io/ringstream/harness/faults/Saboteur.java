@@ -26,6 +26,11 @@ public final class Saboteur {
     return preloading(spec, compiled("held_builds.c"));
   }
 
+  /** In place of the saboteur: a node's syncs hang or crawl as {@code sick_syncs.c} says. */
+  public static ClusterSpec withSickSyncs(ClusterSpec spec) {
+    return preloading(spec, compiled("sick_syncs.c"));
+  }
+
   public static Path buildHold(LocalCluster cluster) {
     return cluster.dir().resolve("hold-builds");
   }
