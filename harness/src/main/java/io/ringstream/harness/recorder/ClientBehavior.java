@@ -9,8 +9,9 @@ import java.util.List;
  *
  * @param kinds the questions that they ask
  * @param timeout how long they try a request again
- * @param wary whether they set a silent node aside, as a sensor in service would. A test of faults
- *     wants the opposite: it is the node in trouble that may give a wrong answer.
+ * @param wary whether they set aside a node that is silent or asks for that, as a sensor in service
+ *     would. A test of faults wants the opposite: it is the node in trouble that may give a wrong
+ *     answer.
  * @param compressing whether they send batches in zstd, for a slow network
  * @param share which of the batches they send
  */

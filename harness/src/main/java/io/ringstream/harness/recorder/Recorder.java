@@ -64,7 +64,10 @@ public final class Recorder implements AutoCloseable {
     this.kinds = habits.kinds();
     this.isTest = habits.equals(ClientBehavior.OF_TESTS);
     this.wire =
-        new TimedSender(cluster.nodes(), habits.timeout(), new NodeHealthTracker(cluster.nodes()));
+        new TimedSender(
+            cluster.nodes(),
+            habits.timeout(),
+            new NodeHealthTracker(cluster.nodes(), /* isSteered= */ habits.wary()));
     this.analysts = new Analysts(workload, wire);
     this.sensors = new Sensors(workload, habits, wire, analysts::probe);
     this.operators = new Operators(wire);
