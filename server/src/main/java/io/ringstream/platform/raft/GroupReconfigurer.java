@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -30,6 +33,9 @@ final class GroupReconfigurer {
   private final RaftGroupId group;
   private final int self;
   private final Executor blocking;
+  private final LongSupplier synced;
+  private final Supplier<Map<Integer, Long>> syncedByFollowers;
+  private final StalledLog ownLog = new StalledLog();
   private final ClientId client = ClientId.randomId();
   private volatile boolean busy;
   private long calls;
@@ -39,7 +45,14 @@ final class GroupReconfigurer {
     CompletableFuture<?> start() throws IOException;
   }
 
-  GroupReconfigurer(RaftServer server, RaftGroupId group, Executor blocking) {
+  GroupReconfigurer(
+      RaftServer server,
+      RaftGroupId group,
+      Executor blocking,
+      LongSupplier synced,
+      Supplier<Map<Integer, Long>> syncedByFollowers) {
+    this.synced = synced;
+    this.syncedByFollowers = syncedByFollowers;
     this.server = server;
     this.group = group;
     this.self = RatisTransport.node(server.getId());
@@ -64,15 +77,18 @@ final class GroupReconfigurer {
     }
     long sinceHandOver = nowMillis - lastHandOverMillis;
     List<Integer> staying = wanted.stream().filter(members::contains).toList();
-    // Ratis can deadlock when a leader removes itself, so it leaves that to its successor.
-    if (staying.isEmpty()) {
+    List<Integer> quicker = ownLog.look(synced.getAsLong(), syncedByFollowers.get(), nowMillis);
+    if (!quicker.isEmpty()) {
+      leave(quicker, nowMillis);
+    } else if (staying.isEmpty()) {
       changeTowards(members, wanted);
     } else if (!wanted.contains(self)) {
+      // Ratis can deadlock when a leader removes itself, so it leaves that to its successor.
       leave(staying, nowMillis);
     } else if (!members.equals(Set.copyOf(wanted))) {
       changeTowards(members, wanted);
     } else if (firstIsReady
-        && wanted.getFirst() != self
+        && hasAnswered(wanted.getFirst())
         && sinceHandOver >= HAND_OVER_EVERY_MILLIS) {
       handOver(wanted.getFirst(), nowMillis);
     }
@@ -80,9 +96,18 @@ final class GroupReconfigurer {
 
   /** Transfers leadership to the next of those members, if there is one and an attempt is due. */
   synchronized void leave(List<Integer> successors, long nowMillis) {
-    if (!busy && !successors.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
-      handOver(successors.get((int) (calls % successors.size())), nowMillis);
+    List<Integer> able = successors.stream().filter(this::hasAnswered).toList();
+    if (!busy && !able.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
+      handOver(able.get((int) (calls % able.size())), nowMillis);
     }
+  }
+
+  /**
+   * Whether that follower has answered in this term. A leader takes no entry while it waits for its
+   * successor, and the controller may still count a lost predecessor as ready.
+   */
+  private boolean hasAnswered(int node) {
+    return syncedByFollowers.get().getOrDefault(node, -1L) >= 0;
   }
 
   /**

@@ -123,7 +123,13 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
             .setParameters(transport.asParameters())
             .setStateMachine(this.machine)
             .build();
-    this.reconfigurer = new GroupReconfigurer(server, groupId, blocking);
+    this.reconfigurer =
+        new GroupReconfigurer(
+            server,
+            groupId,
+            blocking,
+            () -> division().getRaftLog().getFlushIndex(),
+            this::syncedByFollowers);
     this.proposer = new EntryProposer(server, groupId, blocking);
     this.leaderWatch = new LeaderWatch(group, endpoint, this);
     this.earlyElection =
