@@ -3,7 +3,6 @@ package io.ringstream.controller.reconcile;
 import static java.util.function.Predicate.not;
 
 import io.ringstream.api.Refusal;
-import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -15,9 +14,7 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.rpc.RpcException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -39,8 +36,6 @@ public final class RingReconciler {
   /** A ring that has just needed a slow host would need one again in its next epoch. */
   static final long KEEP_SLOW_HOST_MILLIS = 30_000;
 
-  private static final long STAGE_WAIT_MILLIS = 60_000;
-
   private final NodeLiveness liveness;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
@@ -48,9 +43,6 @@ public final class RingReconciler {
   private final ReplayLog replays;
   private final RingTakeovers takeovers;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
-
-  /** When a head first asked for each stage. */
-  private final Map<AddStage, Long> stageWaits = new HashMap<>();
 
   public RingReconciler(
       NodeLiveness liveness,
@@ -158,11 +150,6 @@ public final class RingReconciler {
             .generation(ringEpoch)
             .orElseThrow(() -> Refusal.unavailable("that ring epoch has ended"));
     if (stage == generation.ring().endStage()) {
-      if (isStuckAfterTakeover(generation, ringEpoch, stage)) {
-        String why = "no stage has retired for a minute after a takeover";
-        layOut(pendingState, generation, pendingState.checkpoint(generation), why);
-        return;
-      }
       StageAssignment assignment =
           StagePlacer.host(metadata, liveness, generation, stage)
               .filter(_ -> generation.ring().stages().size() < generation.maxStages(metadata))
@@ -178,15 +165,6 @@ public final class RingReconciler {
       pendingState.revise(
           metadata.with(generation.with(generation.ring().with(stage, assignment))));
     }
-  }
-
-  /** A new head can wait for a stage in a full ring that retires none. A replay ends that. */
-  private boolean isStuckAfterTakeover(
-      ForestGeneration generation, RingEpochId ringEpoch, int stage) {
-    long now = clock.getAsLong();
-    stageWaits.values().removeIf(since -> now - since > 2 * STAGE_WAIT_MILLIS);
-    long since = stageWaits.computeIfAbsent(new AddStage(ringEpoch, stage), _ -> now);
-    return generation.ring().term() > 0 && now - since > STAGE_WAIT_MILLIS;
   }
 
   public void broken(NextControllerState pendingState, ReportRingFailure report) {

@@ -31,7 +31,17 @@ public final class HeadReportTracker {
   private final Set<RingEpochId> builtForJobs = new HashSet<>();
   private final TreeMap<Long, Long> millisByWatermark = new TreeMap<>();
 
-  private record Heard(RingCheckpoint progress, long stoodAt, long atMillis) {}
+  private record Heard(RingCheckpoint progress, long stoodAt, long atMillis) {
+    /**
+     * A poll that timed out may arrive after a later one. Only the links tell which is the later,
+     * since a head that took over between two watermarks has stood at none.
+     */
+    Heard then(Heard next) {
+      return next.progress.fed() < progress.fed()
+          ? this
+          : new Heard(next.progress, Math.max(stoodAt, next.stoodAt), next.atMillis);
+    }
+  }
 
   public HeadReportTracker(LongSupplier clock) {
     this.clock = clock;
@@ -40,12 +50,7 @@ public final class HeadReportTracker {
   public void heard(RingEpochId ringEpoch, RingCheckpoint progress, long stoodAt) {
     var now = new Heard(progress, stoodAt, clock.getAsLong());
     first.putIfAbsent(ringEpoch, now);
-    // A poll that timed out may still arrive after a later one.
-    heard.merge(
-        ringEpoch,
-        now,
-        (last, _) ->
-            last.stoodAt() > stoodAt || last.progress().fed() > progress.fed() ? last : now);
+    heard.merge(ringEpoch, now, Heard::then);
   }
 
   public void heard(RingEpochId ringEpoch, EraReport report) {

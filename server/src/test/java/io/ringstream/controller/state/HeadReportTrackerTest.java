@@ -2,8 +2,11 @@ package io.ringstream.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HeadReportTrackerTest {
@@ -52,6 +55,39 @@ class HeadReportTrackerTest {
 
     report(BUILDING, 10);
     assertThat(isLevel()).isTrue();
+  }
+
+  @Test
+  void aHeadThatTookOverBetweenTwoWatermarksIsHeard() {
+    tracker.heard(SERVING.ringEpochId(), fed(100), 10);
+    nowMillis += NodeLiveness.SILENCE_MILLIS;
+
+    tracker.heard(SERVING.ringEpochId(), fed(120), RingCheckpoint.BETWEEN_WATERMARKS);
+
+    assertThat(tracker.progress(SERVING).map(RingCheckpoint::fed)).contains(120L);
+    assertThat(tracker.stoodAt(SERVING)).isEqualTo(10);
+  }
+
+  @Test
+  void aLateReportTakesNothingBack() {
+    tracker.heard(SERVING.ringEpochId(), fed(120), 11);
+
+    tracker.heard(SERVING.ringEpochId(), fed(100), 10);
+    tracker.heard(SERVING.ringEpochId(), fed(120), 10);
+    tracker.heard(SERVING.ringEpochId(), fed(110), 10);
+
+    assertThat(tracker.progress(SERVING).map(RingCheckpoint::fed)).contains(120L);
+    assertThat(tracker.stoodAt(SERVING)).isEqualTo(11);
+  }
+
+  private static RingCheckpoint fed(long links) {
+    return new RingCheckpoint(
+        RingCheckpoint.BETWEEN_WATERMARKS,
+        new long[] {links},
+        links,
+        JobMatchCounts.NONE,
+        ForestTotals.EMPTY,
+        List.of());
   }
 
   private void report(ForestGeneration generation, long watermark) {
