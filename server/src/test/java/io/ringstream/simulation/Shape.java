@@ -12,7 +12,7 @@ import java.util.List;
  * @param entities how many names the sensors draw from
  * @param snapshotEvery in log entries
  * @param stallChance how often a loop is held up for a good part of a second
- * @param keepsPairs whether bases have a table of pairs, as in about half of all seeds
+ * @param keepsPairs whether bases have a table of pairs, as in about a quarter of all seeds
  */
 record Shape(
     int nodes,
@@ -67,7 +67,7 @@ record Shape(
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
         world.oneOf(List.of(0.0, 0.0002, 0.002)),
-        capacity % 2 == 0 || (world.hasSmallJobs() && capacity % 4 == 1));
+        capacity % 4 == 0 || (world.hasSmallJobs() && capacity % 4 != 3));
   }
 
   private static int founders(World world, int nodes) {
