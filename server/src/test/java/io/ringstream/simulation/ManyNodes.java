@@ -13,16 +13,21 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Status;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -118,10 +123,20 @@ final class ManyNodes {
     long start = world.nowMicros();
     long links = phase.getAsLong();
     double seconds = (world.nowMicros() - start) / (double) SECOND;
-    System.out.printf(
-        "  %d links, %.2f s, %d refusals; head and controller: %s%n",
-        links, seconds, refusals, fleet.network().headAndLeader());
-    traffic.print(seconds, links, fleet.network().headAndLeader());
+    System.out.printf("  %d links, %.2f s, %d refusals%n", links, seconds, refusals);
+    fleet.network().measure((_, _, _, _, _) -> {});
+    int controller = ask(ClusterApi::status).controlLeader();
+    Path plan = fleet.hosts().get(controller).disk().data().resolve("plan");
+    try {
+      ForestGeneration serving = MetadataCache.read(plan).forests().serving();
+      System.out.printf("  The stored metadata has %d bytes.%n", Files.size(plan));
+      traffic.print(
+          seconds,
+          links,
+          Map.of("controller", controller, "head", serving.head(), "builder", serving.builder()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void chargeForAMessage(int node) {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The requests and bytes that each node sent or received, by the kind of request. */
@@ -66,9 +67,11 @@ final class Traffic implements Network.Meter {
     nodes.get(to).kinds().merge(kind, count, Count::plus);
   }
 
-  /** {@code links} are those of the whole cluster. The {@code central} nodes are always shown. */
-  void print(double seconds, long links, List<Integer> central) {
-    central.forEach(node -> nodes.get(node).print("central", seconds, links));
+  /**
+   * {@code links} are those of the whole cluster. The nodes with {@code roles} are always shown.
+   */
+  void print(double seconds, long links, Map<String, Integer> roles) {
+    new TreeMap<>(roles).forEach((role, node) -> nodes.get(node).print(role, seconds, links));
     List<NodeTraffic> ranked =
         nodes.stream()
             .sorted(Comparator.comparingDouble(node -> -node.total().cpuSeconds()))
