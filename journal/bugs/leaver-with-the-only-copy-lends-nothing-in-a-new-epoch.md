@@ -7,4 +7,4 @@
 - **Fix:** A replica that asks a leaving one for links sends its term history. The other lends as far as both histories agree, by the rule that already serves for links that were set aside. Questions and the ring still read only confirmed replicas.
 - **Options not taken:** Lending only what lies before the floor needs no new field, but a gap can reach beyond the floor. Making the leaver a member again needs a move that turns back halfway.
 - **Test:** `DiscardedReplicaTest.aReplicaThatHasLeftTheGroupLendsTheLinksThatTheShardHasKept`. With the fix, seed 8 passes at that commit.
-- **Limit:** It needs feature level 3. The leaver lends only links that it has applied, and not those in the unapplied end of its log. It does not lend its files of producers. We saw both limits in the code, and no seed has shown them.
+- **Limit:** It needs feature level 3. The unapplied end of its log and its files of producers were [added later](a-discarded-replica-takes-the-only-files-of-producers-with-it.md).

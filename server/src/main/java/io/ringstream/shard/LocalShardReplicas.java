@@ -23,14 +23,12 @@ import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.dedup.DedupSettings;
-import io.ringstream.shard.dedup.FetchProducers;
 import io.ringstream.shard.dedup.ProducerMaintenance;
 import io.ringstream.shard.index.BuildYieldingLoop;
 import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.index.PairCounter;
-import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import io.ringstream.shard.protocol.SharedSaves;
@@ -97,7 +95,7 @@ public final class LocalShardReplicas {
     final RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
     final TokenRateLimiter rates = new TokenRateLimiter();
     RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
-    @Nullable ReplicaMaintenance maintenance;
+    volatile @Nullable ReplicaMaintenance maintenance;
     @Nullable ProducerMaintenance producerMaintenance;
     @Nullable ShardLeader shardLeader;
     boolean hasIndexer;
@@ -147,13 +145,14 @@ public final class LocalShardReplicas {
             metadataCache,
             this::machine,
             forest);
-    new LoopRpc(peers, loops.scan())
-        .answer(
-            FetchRange.class,
-            new RangeService(metadataCache, this::machine, shard -> machine(shard, _ -> true))
-                ::serve);
+    new ReplicaLender(
+            metadataCache,
+            maintenance.loop(),
+            new RangeService(metadataCache, this::machine, shard -> machine(shard, _ -> true)),
+            shard -> machine(shard).archive(),
+            this::loans)
+        .serve(new LoopRpc(peers, loops.scan()));
     new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
-    new LoopRpc(peers, loops.scan()).answer(FetchProducers.class, this::serveProducers);
     new IndexService(
         main, new LoopRpc(peers, loops.scan()), metadataCache, shard -> machine(shard).index());
     main.serve(Save.class, this::save);
@@ -261,9 +260,12 @@ public final class LocalShardReplicas {
         .withUnindexed(unindexedLinksOf(machine));
   }
 
-  private FetchProducers.Response serveProducers(FetchProducers request) {
-    metadataCache.inEpoch(request.shard(), request.epoch());
-    return machine(request.shard()).archive().serve(request);
+  private LeaverLoans loans(int shard) {
+    return Optional.ofNullable(replicas.get(shard))
+        .filter(_ -> !controller.isRemoved())
+        .map(replica -> replica.maintenance)
+        .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard))
+        .loans();
   }
 
   private ProducerMaintenance maintainProducers(

@@ -56,6 +56,7 @@ final class ReplicaMaintenance {
   private final ShardStateMachine machine;
   private final LinkStore store;
   private final SetAsideLinks setAside;
+  private final LeaverLoans loans;
   private final ReplicaMigration migration;
   private final ReplicaCompactor compactor;
   private final ReplicaScrubber scrubber;
@@ -90,6 +91,7 @@ final class ReplicaMaintenance {
     this.machine = taken.machine();
     this.store = machine.store();
     this.setAside = new SetAsideLinks(folder.resolve(RaftReplicaHandle.ASIDE));
+    this.loans = new LeaverLoans(log, machine, setAside);
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
     this.migration = migrations.open(shard, folder, machine, isCurrent);
     long nowMillis = maintenance.loop().nowMillis();
@@ -108,6 +110,14 @@ final class ReplicaMaintenance {
   NodeReport.ShardSize size() {
     long missing = store.gaps().stream().mapToLong(PositionRange::length).sum();
     return new NodeReport.ShardSize(shard, store.end() - missing, store.bytes(), purgeSteps.get());
+  }
+
+  /** Only for the maintenance loop. */
+  LeaverLoans loans() {
+    if (!isCurrent.getAsBoolean()) {
+      throw RpcException.declined("this replica is closed");
+    }
+    return loans;
   }
 
   /** Starts the most urgent piece of work, and comes back when that is done. */
@@ -273,12 +283,11 @@ final class ReplicaMaintenance {
 
   /**
    * A replica that is leaving may be outside the group already, so that no leader will confirm its
-   * links in a new epoch. It may yet have the only copy, and this replica's history vouches for it.
+   * links. It may yet have the only copy, and this replica's history vouches for it.
    */
   private @Nullable TermHistory historyFor(int node) {
     ClusterMetadata metadata = metadataCache.metadata();
     return metadata.featureLevel() >= FeatureLevels.THIRD
-            && epoch() > 0
             && !metadata.placements().placement(shard).target().contains(node)
         ? machine.history()
         : null;
@@ -436,6 +445,7 @@ final class ReplicaMaintenance {
   /** What was set aside is not needed once this replica has all that the ring has consumed. */
   private void discardAside(ClusterMetadata metadata) {
     if (log.isCaughtUp()
+        && metadata.placements().placement(shard).target().contains(maintenance.self())
         && store.end() > 0
         && store.end()
             >= ShardPositions.of(metadata.forests().serving().base().positions(), shard)) {
@@ -451,6 +461,9 @@ final class ReplicaMaintenance {
   private boolean deleteAsideIf(BooleanSupplier isNeedless) {
     boolean deleted = machine.deleteAsideIf(isNeedless);
     setAside.forget();
+    if (deleted) {
+      loans.forget();
+    }
     return deleted;
   }
 }

@@ -196,6 +196,11 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void salvage() {
+    machine.salvage(disk.snapshot, disk.dataAfterSnapshot());
+  }
+
+  @Override
   public boolean isReadableIn(int wanted) {
     return epoch.number() >= wanted && snapshotCheck.isSettled(disk.idOf(applied));
   }
@@ -309,7 +314,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     } catch (IOException diverged) {
       world.happened(Event.COPY_DISCARDED, "at node " + node());
       close();
-      machine.salvage(disk.snapshot, disk.dataAfterSnapshot());
+      salvage();
       DurableFiles.deleteTree(folder);
       return false;
     }
@@ -378,7 +383,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
 
   void install(LogDisk leaders) {
     if (applied < disk.held()) {
-      machine.salvage(disk.snapshot, disk.dataAfterSnapshot());
+      salvage();
     }
     disk.snapshot = leaders.snapshot;
     disk.snapshotAt = leaders.snapshotAt;

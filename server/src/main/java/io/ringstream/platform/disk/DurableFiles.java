@@ -62,6 +62,16 @@ public final class DurableFiles {
     syncDirectory(parentOf(file));
   }
 
+  /** Gives a file another name, in place of any file that had it. */
+  public static void move(Path file, Path target) {
+    try (var _ = DiskCalls.begin()) {
+      Files.move(file, target, ATOMIC_MOVE, REPLACE_EXISTING);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot move " + file, e);
+    }
+    syncDirectory(parentOf(target));
+  }
+
   /** Makes a directory, and any missing above it. */
   public static void createDirectories(Path directory) {
     if (Files.isDirectory(directory)) {

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import io.ringstream.platform.raft.ReplicatedStateMachine.LoggedEntry;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class DataEntryIterator extends AbstractIterator<LoggedEntry> {
 
   private final RaftLog log;
   private long index;
+  private @Nullable TermIndex previous;
 
   DataEntryIterator(RaftLog log, long firstIndex) {
     this.log = log;
@@ -35,7 +37,13 @@ final class DataEntryIterator extends AbstractIterator<LoggedEntry> {
 
   private @Nullable LogEntryProto read() {
     try {
-      return log.get(index++);
+      LogEntryProto entry = log.get(index++);
+      // If a leader has replaced the entries so far, this one does not follow them.
+      if (entry == null || (previous != null && !log.contains(previous))) {
+        return null;
+      }
+      previous = TermIndex.valueOf(entry);
+      return entry;
     } catch (IOException | RuntimeException damagedOrClosed) {
       LOG.warn("Entry {} cannot be read: {}", index - 1, damagedOrClosed.toString());
       return null;

@@ -261,6 +261,11 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
   }
 
   @Override
+  public void salvage() {
+    machine.salvage(division().getRaftLog());
+  }
+
+  @Override
   public boolean isReadableIn(int wanted) {
     return epoch.number() >= wanted && snapshotCheck.isSettled(machine.lastApplied());
   }
@@ -338,7 +343,7 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
     }
     boolean diverged = snapshotCheck.hasDiverged();
     if (diverged) {
-      machine.salvage(division().getRaftLog());
+      salvage();
     }
     if (division != null) {
       RatisInternals.stopEvicting(division);

@@ -60,6 +60,12 @@ public interface ReplicatedLog<R> {
    */
   default void commitThrough(LogEntryId acknowledged) {}
 
+  /**
+   * Has the state machine {@linkplain ReplicatedStateMachine#salvage salvage} the log, which stays
+   * as it is. Blocks.
+   */
+  default void salvage() {}
+
   /** Whether all that the state machine holds is known to belong to the log of that epoch. */
   boolean isReadableIn(int epoch);
 

@@ -1,5 +1,7 @@
 package io.ringstream.shard.dedup;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.disk.DurableFiles;
@@ -27,13 +29,13 @@ public final class ProducerArchive implements AutoCloseable {
   public static final String FOLDER = "producers";
 
   private static final Logger LOG = LoggerFactory.getLogger(ProducerArchive.class);
-  private static final int FETCH_PAGES = 1024;
 
   private final Path folder;
   private final List<Run> runs = new ArrayList<>();
   private ProducerCalendar.Spills spills;
   private volatile Cover sound = new Cover(List.of(), OptionalInt.empty());
   private volatile int snapshotSpills;
+  private volatile int settledSpills;
   private boolean closed;
 
   /** An open file, and what is known of it. */
@@ -68,15 +70,17 @@ public final class ProducerArchive implements AutoCloseable {
     record Unknown() implements Lookup {}
   }
 
-  /** Opens the files of a snapshot. Later ones are deleted, for the log to make them again. */
+  /** Opens the files of a snapshot. Later ones become spares, and the log makes them again. */
   public ProducerArchive(Path folder, ProducerCalendar.Spills spills) {
     this.folder = folder;
     this.spills = spills;
     this.snapshotSpills = spills.end();
     for (Path file : list(folder)) {
-      SpillRange.ofFile(file)
-          .filter(range -> range.to() <= spills.end())
-          .ifPresentOrElse(this::admit, () -> DurableFiles.deleteTree(file));
+      if (SpareFile.of(file).isEmpty()) {
+        SpillRange.ofFile(file)
+            .filter(range -> range.to() <= spills.end())
+            .ifPresentOrElse(this::admit, () -> SpareFile.keep(file, folder));
+      }
     }
     require(spills);
   }
@@ -89,17 +93,31 @@ public final class ProducerArchive implements AutoCloseable {
         .allMatch(spill -> present.stream().anyMatch(range -> range.contains(spill)));
   }
 
-  /** Writes one spill durably. It counts from the next call of {@link #require}. */
-  public void write(int spill, List<ProducerRecord> producers) {
+  /** Makes spares in {@code folder} of all files that a replay has written elsewhere. */
+  public static void keepAsSpares(Path replayed, Path folder) {
+    list(replayed).forEach(file -> SpareFile.keep(file, folder));
+  }
+
+  /**
+   * Writes one spill durably, and returns its digest. It counts from the next call of {@link
+   * #require}.
+   */
+  public long write(int spill, List<ProducerRecord> producers) {
+    List<ProducerRow> rows =
+        producers.stream()
+            .flatMap(ProducerRecord::rows)
+            .sorted(Comparator.comparing(ProducerRow::key))
+            .toList();
+    Hasher hasher = Hashing.murmur3_128().newHasher().putInt(spill);
+    rows.forEach(row -> hasher.putBytes(row.toBytes()));
+    long digest = hasher.hash().asLong();
     try (PagedFileWriter pages = create(SpillRange.of(spill), "spill")) {
       var writer = new ProducerFile.Writer(pages);
-      producers.stream()
-          .flatMap(ProducerRecord::rows)
-          .sorted(Comparator.comparing(ProducerRow::key))
-          .forEachOrdered(writer::add);
-      writer.commit();
+      rows.forEach(writer::add);
+      writer.commit(digest);
     }
     admit(SpillRange.of(spill));
+    return digest;
   }
 
   public synchronized void require(ProducerCalendar.Spills required) {
@@ -107,9 +125,18 @@ public final class ProducerArchive implements AutoCloseable {
     sound = cover(run -> !run.damaged);
   }
 
-  /** A durable snapshot includes that many spills, so no restart will delete their files. */
+  /** A durable snapshot includes that many spills, so no restart will drop their files. */
   public void noteSnapshot(int spillCount) {
     snapshotSpills = spillCount;
+  }
+
+  /** That many spills precede an acknowledged link, so no new epoch will go on without them. */
+  public void noteSettled(int spillCount) {
+    settledSpills = spillCount;
+  }
+
+  public synchronized boolean hasMade(int spill) {
+    return spill < spills.end();
   }
 
   /** Until a damaged file has been replaced, its sound pages still answer. */
@@ -149,15 +176,37 @@ public final class ProducerArchive implements AutoCloseable {
             .findFirst()
             .orElseThrow(() -> RpcException.declined("that file of producers has later spills"))
             .file;
+    return new FetchProducers.Response(partOf(file, request));
+  }
+
+  /** Serves a file or a spare that the asker's digests vouch for, if there is one. */
+  public synchronized Optional<FetchProducers.Part> lend(FetchProducers request) {
+    if (closed || request.digests() == null) {
+      return Optional.empty();
+    }
+    var digests = new SpillDigests(request.spillCount(), request.digests());
+    return runs.stream()
+        .filter(run -> !run.damaged && run.range().contains(request.spill()))
+        .filter(run -> digests.vouchFor(run.range(), run.file.digest()))
+        .findFirst()
+        .map(run -> partOf(run.file, request))
+        .or(() -> spareWith(request.spill(), digests).flatMap(spare -> partOf(spare, request)));
+  }
+
+  private FetchProducers.Part partOf(ProducerFile file, FetchProducers request) {
     try {
-      return new FetchProducers.Response(
-          new FetchProducers.Part(
-              file.range(),
-              file.pages().pages(),
-              file.pages().readPages(request.firstPage(), FETCH_PAGES)));
+      return file.part(request.firstPage());
     } catch (CorruptPageException damage) {
       noteDamage(damage);
       throw RpcException.declined("that file of producers is damaged");
+    }
+  }
+
+  private static Optional<FetchProducers.Part> partOf(SpareFile spare, FetchProducers request) {
+    try (var file = new ProducerFile(spare.path(), spare.range())) {
+      return Optional.of(file.part(request.firstPage()));
+    } catch (CorruptPageException _) {
+      return Optional.empty();
     }
   }
 
@@ -189,6 +238,41 @@ public final class ProducerArchive implements AutoCloseable {
     return run.range().to() <= snapshotSpills;
   }
 
+  /** A file that mixed a lost spill with others would be of no use for those. */
+  boolean mayMerge(Run run) {
+    return survivesRestart(run) && run.range().to() <= settledSpills;
+  }
+
+  /** Returns whether a spare had that spill. */
+  synchronized boolean takeBack(int spill) {
+    Optional<SpareFile> spare = spareWith(spill, spills.digests());
+    spare.ifPresent(
+        it -> {
+          DurableFiles.move(it.path(), it.range().fileIn(folder));
+          admit(it.range());
+        });
+    return spare.isPresent();
+  }
+
+  /** Only for a replica that has caught up. */
+  void deleteSparesIfComplete() {
+    // Spares that come later than this list may be for spills that are missing by then.
+    List<SpareFile> spares = spares();
+    if (isComplete()) {
+      spares.forEach(spare -> DurableFiles.deleteTree(spare.path()));
+    }
+  }
+
+  private Optional<SpareFile> spareWith(int spill, SpillDigests digests) {
+    return spares().stream()
+        .filter(it -> it.range().contains(spill) && digests.vouchFor(it.range(), it.digest()))
+        .findFirst();
+  }
+
+  private List<SpareFile> spares() {
+    return list(folder).stream().flatMap(file -> SpareFile.of(file).stream()).toList();
+  }
+
   PagedFileWriter create(SpillRange range, String writer) {
     DurableFiles.createDirectories(folder);
     return ProducerFile.newPages(folder, range, writer);
@@ -198,7 +282,7 @@ public final class ProducerArchive implements AutoCloseable {
   synchronized void admit(SpillRange range) {
     remove(run -> run.range().equals(range));
     try {
-      runs.add(new Run(new ProducerFile(folder, range)));
+      runs.add(new Run(new ProducerFile(range.fileIn(folder), range)));
     } catch (CorruptPageException _) {
       warnOfDamage(range);
       DurableFiles.deleteTree(range.fileIn(folder));

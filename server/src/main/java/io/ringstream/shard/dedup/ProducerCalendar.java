@@ -12,8 +12,8 @@ import java.util.TreeMap;
 
 /**
  * What the replicas of a shard agree on about the producers on disk: which spills were made on
- * which day of the shard's clock, and how many new names each token brought then. This is all that
- * a snapshot holds of them.
+ * which day of the shard's clock, and how many new names each token brought then. This and the
+ * {@link SpillDigests} are all that a snapshot holds of them.
  *
  * <pre>
  * spills i32 | days i32 | for each: number i64 | first spill i32 | tokens i32 | for each: token | names i64
@@ -29,7 +29,7 @@ public final class ProducerCalendar {
   private static final int HELD_PER_FREE = 8;
 
   private final Deque<Day> days = new ArrayDeque<>();
-  private int spills;
+  private SpillDigests digests = SpillDigests.none(0);
 
   private record Day(long number, int firstSpill, Map<String, Long> namesByToken) {}
 
@@ -38,9 +38,13 @@ public final class ProducerCalendar {
    *
    * @param dayStarts the first spill of each day. A file holds one day only, and expires whole.
    */
-  public record Spills(List<Integer> dayStarts, int end) {
+  public record Spills(List<Integer> dayStarts, SpillDigests digests) {
+    int end() {
+      return digests.end();
+    }
+
     int first() {
-      return dayStarts.isEmpty() ? end : dayStarts.getFirst();
+      return dayStarts.isEmpty() ? end() : dayStarts.getFirst();
     }
   }
 
@@ -50,22 +54,22 @@ public final class ProducerCalendar {
     if (!days.isEmpty() && days.getLast().number() == today) {
       return false;
     }
-    days.add(new Day(today, spills, new TreeMap<>()));
+    days.add(new Day(today, spillCount(), new TreeMap<>()));
     days.removeIf(day -> day.number() + WHOLE_DAYS_KEPT < today);
+    digests = digests.from(days.getFirst().firstSpill());
     return true;
   }
 
-  /** Returns the number of a new spill. */
-  public int addSpill() {
-    return spills++;
+  public void addSpill(long digest) {
+    digests = digests.plus(digest);
   }
 
   public int spillCount() {
-    return spills;
+    return digests.end();
   }
 
   public Spills spills() {
-    return new Spills(days.stream().map(Day::firstSpill).toList(), spills);
+    return new Spills(days.stream().map(Day::firstSpill).toList(), digests);
   }
 
   /** Counts a new name, unless it comes from the log of a release that had no calendar. */
@@ -92,7 +96,7 @@ public final class ProducerCalendar {
   }
 
   public void write(DataOutputStream out) throws IOException {
-    out.writeInt(spills);
+    out.writeInt(spillCount());
     out.writeInt(days.size());
     for (Day day : days) {
       out.writeLong(day.number());
@@ -105,9 +109,9 @@ public final class ProducerCalendar {
     }
   }
 
-  public static ProducerCalendar read(DataInputStream in) throws IOException {
+  public static ProducerCalendar read(DataInputStream in, long[] digests) throws IOException {
     var calendar = new ProducerCalendar();
-    calendar.spills = in.readInt();
+    calendar.digests = new SpillDigests(in.readInt(), digests);
     for (int days = in.readInt(); days > 0; days--) {
       var day = new Day(in.readLong(), in.readInt(), new TreeMap<>());
       for (int tokens = in.readInt(); tokens > 0; tokens--) {

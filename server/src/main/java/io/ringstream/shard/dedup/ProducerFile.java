@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@link io.ringstream.forest.file.CorruptPageException} if they meet damage.
  *
  * <pre>
- * header of a {@link PagedFile} = rows i64 | producers i64
+ * header of a {@link PagedFile} = rows i64 | producers i64 | digest i64, see {@link SpillDigests}
  * from page 1 on                = {@link ProducerRow} …, sorted by key
  * </pre>
  */
@@ -23,6 +23,7 @@ final class ProducerFile implements AutoCloseable {
   private static final long FIRST_ROW_OFFSET = PagedFile.PAYLOAD_BYTES;
   private static final int SEARCH_ROWS = 64;
   private static final int SCAN_ROWS = 1024;
+  private static final int FETCH_PAGES = 1024;
 
   /** Keys are uniform unless a sender picks names by their hash. Bisection then takes over. */
   private static final int MAX_INTERPOLATIONS = 5;
@@ -31,9 +32,9 @@ final class ProducerFile implements AutoCloseable {
   private final PagedFile pages;
   private final long rows;
 
-  ProducerFile(Path folder, SpillRange range) {
+  ProducerFile(Path path, SpillRange range) {
     this.range = range;
-    this.pages = new PagedFile(range.fileIn(folder), range.pagesId());
+    this.pages = new PagedFile(path, range.pagesId());
     this.rows = pages.field(0);
   }
 
@@ -55,8 +56,16 @@ final class ProducerFile implements AutoCloseable {
     return pages.field(1);
   }
 
+  long digest() {
+    return pages.field(2);
+  }
+
   long bytes() {
     return pages.pages() * PagedFile.PAGE_BYTES;
+  }
+
+  FetchProducers.Part part(long firstPage) {
+    return new FetchProducers.Part(range, pages.pages(), pages.readPages(firstPage, FETCH_PAGES));
   }
 
   Cursor scan() {
@@ -164,9 +173,9 @@ final class ProducerFile implements AutoCloseable {
       last = row.key();
     }
 
-    void commit() {
+    void commit(long digest) {
       section.finish();
-      pages.commitWithHeader(rows, producers);
+      pages.commitWithHeader(rows, producers, digest);
     }
   }
 }

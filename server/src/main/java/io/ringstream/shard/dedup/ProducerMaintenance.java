@@ -4,6 +4,8 @@ import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -32,6 +34,7 @@ public final class ProducerMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerMaintenance.class);
   private static final long IDLE_MILLIS = 300;
   private static final long FETCH_MILLIS = 5_000;
+  private static final long SPARES_MILLIS = 10_000;
   private static final int ROWS_PER_STEP = 16_384;
 
   private final Node node;
@@ -46,6 +49,7 @@ public final class ProducerMaintenance {
   private int source;
   private long nextFetchMillis;
   private long nextScrubMillis;
+  private long nextSparesMillis;
   private volatile boolean lostEverywhere;
 
   /**
@@ -81,6 +85,7 @@ public final class ProducerMaintenance {
     this.loop = node.maintenance().loop();
     this.archive = replica.archive();
     this.nextFetchMillis = loop.nowMillis();
+    this.nextSparesMillis = loop.nowMillis() + SPARES_MILLIS;
     this.nextScrubMillis = loop.nowMillis() + node.scrubEvery().toMillis();
     loop.execute(this::chooseTask);
   }
@@ -95,6 +100,7 @@ public final class ProducerMaintenance {
       return;
     }
     archive.deleteNeedless();
+    tidySpares();
     ProducerArchive.Cover cover = archive.soundCover();
     if (!cover.missing().equals(wantedSpill)) {
       wantedSpill = cover.missing();
@@ -112,12 +118,25 @@ public final class ProducerMaintenance {
       verify(unverified.get(), cover.runs());
     } else {
       ProducerMerge.next(
-              cover.runs().stream().filter(archive::survivesRestart).toList(),
+              cover.runs().stream().filter(archive::mayMerge).toList(),
               archive.spills().dayStarts())
           // While a file is missing, the inputs of a merge are not deleted.
           .filter(_ -> wantedSpill.isEmpty())
           .ifPresentOrElse(this::merge, () -> loop.after(IDLE_MILLIS, this::chooseTask));
     }
+  }
+
+  private void tidySpares() {
+    if (loop.nowMillis() >= nextSparesMillis) {
+      nextSparesMillis = loop.nowMillis() + SPARES_MILLIS;
+      if (replica.log().isCaughtUp() && placement().target().contains(node.maintenance().self())) {
+        archive.deleteSparesIfComplete();
+      }
+    }
+  }
+
+  private ReplicaPlacement placement() {
+    return node.metadata().get().placements().placement(replica.shard());
   }
 
   /** If the memory for filters is used up, the file gets none, and every lookup reads it. */
@@ -184,8 +203,12 @@ public final class ProducerMaintenance {
   }
 
   private void repair(int spill) {
+    if (archive.takeBack(spill)) {
+      loop.execute(this::chooseTask);
+      return;
+    }
     List<Integer> others =
-        node.metadata().get().placements().placement(replica.shard()).holders().stream()
+        placement().holders().stream()
             .filter(holder -> holder != node.maintenance().self())
             .toList();
     // A replica that is behind may still want a file that has rightly expired.
@@ -209,14 +232,19 @@ public final class ProducerMaintenance {
   }
 
   private void fetch(int from, int spill, @Nullable Download begun) {
-    int epoch = node.metadata().get().placements().placement(replica.shard()).epoch().number();
+    int epoch = placement().epoch().number();
+    SpillDigests digests = archive.spills().digests();
     var request =
         new FetchProducers(
             replica.shard(),
             epoch,
             spill,
-            archive.spills().end(),
-            begun == null ? 0 : begun.pages());
+            digests.end(),
+            begun == null ? 0 : begun.pages(),
+            node.metadata().get().featureLevel() >= FeatureLevels.THIRD
+                    && !placement().target().contains(from)
+                ? digests.last()
+                : null);
     lacking.remove(from);
     loop.when(
         node.maintenance().call(from, request, FETCH_MILLIS),

@@ -11,6 +11,7 @@ final class ProducerMerge {
   private final ProducerFile.Cursor older;
   private final ProducerFile.Cursor newer;
   private final ProducerFile.Writer writer;
+  private final long digest;
 
   record Inputs(Run older, Run newer) {
     SpillRange range() {
@@ -26,6 +27,7 @@ final class ProducerMerge {
     this.older = inputs.older().file.scan();
     this.newer = inputs.newer().file.scan();
     this.writer = new ProducerFile.Writer(output);
+    this.digest = SpillDigests.ofBoth(inputs.older().file.digest(), inputs.newer().file.digest());
   }
 
   /**
@@ -57,7 +59,7 @@ final class ProducerMerge {
   boolean advance(int rows) {
     for (int row = 0; row < rows; row++) {
       if (!older.hasNext() && !newer.hasNext()) {
-        writer.commit();
+        writer.commit(digest);
         return true;
       }
       int order =

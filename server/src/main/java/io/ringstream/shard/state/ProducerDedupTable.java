@@ -174,7 +174,7 @@ public final class ProducerDedupTable {
       List<ProducerRecord> leaving =
           takeLongestIdle(isTooLarge ? tableBytes - tableBytes / 16 : tableBytes);
       if (!leaving.isEmpty()) {
-        archive.write(calendar.addSpill(), leaving);
+        calendar.addSpill(archive.write(calendar.spillCount(), leaving));
         archive.require(calendar.spills());
       }
     }
@@ -201,11 +201,11 @@ public final class ProducerDedupTable {
     names = 0;
   }
 
-  synchronized void read(DataInputStream in) throws IOException {
+  synchronized void read(DataInputStream in, long[] spillDigests) throws IOException {
     clear();
     clockMillis = in.readLong();
     if (clockMillis == HAS_CALENDAR) {
-      calendar = ProducerCalendar.read(in);
+      calendar = ProducerCalendar.read(in, spillDigests);
       names = calendar.names();
       nextIdleSpillMillis = in.readLong();
       clockMillis = in.readLong();

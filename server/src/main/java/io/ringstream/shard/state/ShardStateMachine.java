@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * from the others afterwards. The same goes for the producers that are on disk.
  *
  * <pre>
- * snapshot = {@link EmptyBatchPositions} | zstd(end i64 | stamped through i64 | producers | term history)
+ * snapshot = {@link SnapshotFrame} … | zstd(end i64 | stamped through i64 | producers | term history)
  * </pre>
  */
 public final class ShardStateMachine implements ReplicatedStateMachine<List<AppendResult>> {
@@ -88,6 +88,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private boolean listsPurgedFiles;
 
   private int snapshotSpills;
+
+  /** The oldest entry with links that is not known to be acknowledged, if one is being watched. */
+  private @Nullable Unsettled unsettled;
+
+  private record Unsettled(long firstPosition, int earlierSpills) {}
 
   /**
    * What the leader appends. Its outcomes are those of the merged batches' parts, and then those of
@@ -249,6 +254,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     entry.fragments().forEach(fragment -> outcomes.add(apply(fragment)));
     if (store().end() > endBefore) {
       history = history.after(term, bytes, endBefore);
+      if (unsettled == null) {
+        unsettled = new Unsettled(endBefore, producers.spillCount());
+      }
     }
     if (lookups != null) {
       producers.endEntry(lookups.tableBytes(), archive());
@@ -275,7 +283,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   public synchronized byte[] snapshot() {
     closeSegment();
     var bytes = new ByteArrayOutputStream();
-    bytes.writeBytes(emptyBatches.toFrame());
+    bytes.writeBytes(SnapshotFrame.EMPTY_BATCHES.of(emptyBatches.toArray()));
+    bytes.writeBytes(SnapshotFrame.SPILL_DIGESTS.of(producers.spills().digests().last()));
     try (var out =
         new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes, 1), 1 << 16))) {
       out.writeLong(store().end());
@@ -335,25 +344,41 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   }
 
   /**
-   * Replays the entries into a second store. Its term history later shows which of its links the
-   * shard has kept, so it does not matter here which entries were committed.
+   * Replays the entries into a second store. Its term history and its digests later show which of
+   * its links and spills the shard has kept, so it does not matter here which entries were
+   * committed.
    */
   @Override
   public void salvage(byte @Nullable [] snapshot, Iterator<LoggedEntry> entries) {
     if (!entries.hasNext()) {
       return;
     }
-    setSalvagedAside();
-    var second = new ShardStateMachine(folder.resolve(SALVAGED), shards);
-    second.open(snapshot);
-    entries.forEachRemaining(
-        entry -> {
-          second.noteTerm(entry.term());
-          second.apply(entry.data());
-        });
-    second.abandon();
-    second.closeSegment();
-    second.close();
+    synchronized (asideLock) {
+      setSalvagedAside();
+      var second = new ShardStateMachine(folder.resolve(SALVAGED), shards);
+      second.open(snapshot);
+      entries.forEachRemaining(
+          entry -> {
+            second.noteTerm(entry.term());
+            second.apply(entry.data());
+          });
+      second.abandon();
+      second.closeSegment();
+      second.close();
+    }
+  }
+
+  /** Makes all that was salvaged available, as links that are set aside and as spares. */
+  public void setSalvagedAside() {
+    Path salvaged = folder.resolve(SALVAGED);
+    synchronized (asideLock) {
+      if (Files.exists(salvaged.resolve(LINKS))) {
+        RaftReplicaHandle.setAside(salvaged.resolve(LINKS), folder);
+      }
+      ProducerArchive.keepAsSpares(
+          salvaged.resolve(ProducerArchive.FOLDER), folder.resolve(ProducerArchive.FOLDER));
+      DurableFiles.deleteTree(salvaged);
+    }
   }
 
   /** Deletes all that was set aside. The condition is tested while no snapshot can open a gap. */
@@ -398,6 +423,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     producers.assignWatermark(range);
     stampedThrough = range.to();
     emptyBatches.forgetBefore(stampedThrough);
+    if (unsettled != null && unsettled.firstPosition() < stampedThrough) {
+      archive().noteSettled(unsettled.earlierSpills());
+      unsettled = null;
+    }
   }
 
   /** A batch's fragments follow each other in the log, and it counts only from its last. */
@@ -472,16 +501,6 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     store().closeSegment();
   }
 
-  private void setSalvagedAside() {
-    Path salvaged = folder.resolve(SALVAGED);
-    synchronized (asideLock) {
-      if (Files.exists(salvaged.resolve(LINKS))) {
-        RaftReplicaHandle.setAside(salvaged.resolve(LINKS), folder);
-      }
-      DurableFiles.deleteTree(salvaged);
-    }
-  }
-
   private void saveHistory() {
     history.saveIn(folder.resolve(LINKS));
     savedHistory = history;
@@ -497,7 +516,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   /** Takes a snapshot's state, and returns where its links end. */
   private long read(byte @Nullable [] snapshot) {
-    emptyBatches.read(snapshot == null ? new byte[0] : snapshot);
+    unsettled = null;
+    emptyBatches.replace(
+        snapshot == null ? new long[0] : SnapshotFrame.EMPTY_BATCHES.readIn(snapshot));
     if (snapshot == null) {
       stampedThrough = 0;
       producers.clear();
@@ -510,7 +531,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
                 new ZstdInputStream(new ByteArrayInputStream(snapshot)), 1 << 16))) {
       long end = in.readLong();
       stampedThrough = in.readLong();
-      producers.read(in);
+      producers.read(in, SnapshotFrame.SPILL_DIGESTS.readIn(snapshot));
       // A snapshot of version 0.1 ends here, and so has an empty history.
       history = TermHistory.fromBytes(in.readAllBytes());
       return end;

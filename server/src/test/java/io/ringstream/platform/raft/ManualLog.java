@@ -21,9 +21,19 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   private final Map<Integer, Long> synced = new HashMap<>();
   private CompletableFuture<Done> nextSync = new CompletableFuture<>();
   private long committed;
+  private Runnable salvage = () -> {};
 
   public ManualLog(ReplicatedStateMachine<R> machine) {
     this.machine = machine;
+  }
+
+  public void whenSalvaged(Runnable action) {
+    salvage = action;
+  }
+
+  @Override
+  public void salvage() {
+    salvage.run();
   }
 
   public int waitingAppends() {

@@ -242,6 +242,23 @@ class RecoveryEpochTest {
     assertThat(machines.get(ahead).stored).containsExactly("third ");
   }
 
+  @Test
+  void aMemberThatNoLeaderTalksToSalvagesItsLogAndKeepsIt() throws Exception {
+    int alone = survivors.getFirst();
+    machines.get(alone).canSnapshot = false;
+    append("second ");
+    awaitText(MEMBERS, "first second ");
+    cutOff.add(alone);
+    machines.get(alone).stored.clear();
+
+    logs.get(alone).salvage();
+
+    assertThat(machines.get(alone).stored).endsWith("second ");
+    cutOff.remove(alone);
+    append("third ");
+    awaitText(MEMBERS, "first second third ");
+  }
+
   private void open(int node, RecoveryEpoch epoch) {
     machines.put(node, new Text());
     var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));

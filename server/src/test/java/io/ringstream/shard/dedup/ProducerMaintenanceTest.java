@@ -42,7 +42,8 @@ class ProducerMaintenanceTest {
     for (int spill = 0; spill < 5; spill++) {
       archive.write(spill, records(NAMES >> spill, spill));
     }
-    archive.require(new ProducerCalendar.Spills(List.of(0, 3), 5));
+    archive.require(new ProducerCalendar.Spills(List.of(0, 3), SpillDigests.none(5)));
+    archive.noteSettled(5);
     maintain(1);
     assertThat(folder.toFile().list()).as("before a snapshot").hasSize(5);
 
@@ -57,7 +58,7 @@ class ProducerMaintenanceTest {
       }
       assertFound(number, newest);
     }
-    archive.require(new ProducerCalendar.Spills(List.of(3), 5));
+    archive.require(new ProducerCalendar.Spills(List.of(3), SpillDigests.none(5)));
     loop.runFor(1_000);
     assertThat(folder.toFile().list()).containsOnly("3-5.producers");
   }
@@ -160,6 +161,6 @@ class ProducerMaintenanceTest {
   }
 
   private static ProducerCalendar.Spills spills(int count) {
-    return new ProducerCalendar.Spills(List.of(0), count);
+    return new ProducerCalendar.Spills(List.of(0), SpillDigests.none(count));
   }
 }
