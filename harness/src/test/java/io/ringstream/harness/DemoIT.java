@@ -46,6 +46,8 @@ class DemoIT {
             "account:svc-backup@depot",
             "host:10.5.0.5",
             "tcp/3389",
+            "$ ringstream changes --view lateral --min-size 3",
+            "account:svc-backup@depot -> host:10.2.0.4",
             "members. In the view lateral",
             "38 links matched",
             "links dropped",

@@ -12,6 +12,7 @@ import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.ChangeFeed;
 import io.ringstream.client.Producer;
 import io.ringstream.client.Ringstream;
 import java.time.Duration;
@@ -92,6 +93,10 @@ final class Tour {
     commands.ask("alerts");
     commands.ask("connected", COMMAND_SERVER, BUILD_SERVER);
 
+    tell("A view keeps the groups of some links only: here, a week of logons and remote desktops.");
+    commands.change(
+        "view", "create", VIEW, "--where", "kind in [\"logon\", \"tcp/3389\"]", "--last", "7d");
+
     tell("Then the intruder moves on, with a stolen account.");
     send(intrusion.lateralMovement());
     awaitAlert(2);
@@ -103,9 +108,9 @@ final class Tour {
   private void narrow() throws InterruptedException {
     tell("What else did the intruder enter? Three sites are now one group, far too large to tell.");
     commands.ask("groups", "--limit", "1");
-    tell("A view keeps the groups of some links only: here, a week of logons and remote desktops.");
-    commands.change(
-        "view", "create", VIEW, "--where", "kind in [\"logon\", \"tcp/3389\"]", "--last", "7d");
+    tell("The view tells more. Its feed of changes would have shown this without any name.");
+    awaitChanges();
+    commands.ask("changes", "--view", VIEW, "--min-size", "3");
     commands.ask("members", BUILD_SERVER, "--view", VIEW);
   }
 
@@ -134,6 +139,16 @@ final class Tour {
         throw new Failure("The demo cannot go on, because no alert came.");
       }
       Thread.sleep(TICK);
+    }
+  }
+
+  private void awaitChanges() throws InterruptedException {
+    long newest = cluster.summary().watermark();
+    ChangeFeed feed = cluster.inView(VIEW).changes();
+    long reached = 0;
+    for (int tick = 0; reached < newest && tick < MOST_TICKS_FOR_AN_ALERT; tick++) {
+      Thread.sleep(TICK);
+      reached = feed.page(reached, Integer.MAX_VALUE).watermark();
     }
   }
 

@@ -10,6 +10,7 @@ const SHORTCUTS = {
   3: click("[data-view=ring]"),
   4: click("[data-view=watches]"),
   5: click("[data-view=holds]"),
+  6: click("[data-view=merges]"),
   r: () => go(location.hash),
   "[": click("#previous-page"),
   "]": click("#next-page"),

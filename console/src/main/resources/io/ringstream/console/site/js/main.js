@@ -6,6 +6,7 @@ import { holdsView } from "./holds/view.js";
 import { onKey } from "./keys.js";
 import { lookView } from "./look/view.js";
 import { startMasthead } from "./masthead.js";
+import { mergesView } from "./merges/view.js";
 import { ordersView } from "./orders/view.js";
 import { ringView } from "./ring/view.js";
 import { disarm } from "./text.js";
@@ -19,6 +20,7 @@ const VIEWS = new Map([
   ["ring", ringView],
   ["watches", watchesView],
   ["holds", holdsView],
+  ["merges", mergesView],
 ]);
 const THEME = "ringstream.theme";
 const main = document.querySelector("main");

@@ -34,7 +34,7 @@ let shown = null;
  * @returns {Element}
  */
 export function viewPicker(chosen) {
-  const onchange = () => go(address("look", { ...here().terms, view: select.value }));
+  const onchange = () => go(address(here().view, { ...here().terms, view: select.value }));
   const select = el("select", { name: "view", onchange });
   /** @param {string[]} ids */
   const offer = (ids) =>
