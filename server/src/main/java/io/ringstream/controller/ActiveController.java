@@ -323,6 +323,9 @@ final class ActiveController implements CommitBatcher.Listener {
     reconcilers.builds.drive(metadata);
     shardReports.committed(
         state, reconcilers.rebuilder.isLost(metadata.forests().serving()), loop.nowMillis());
+    if (heartbeats.takeNewsOfLoss()) {
+      polls.releaseAll();
+    }
     polls.releaseDue(state);
   }
 

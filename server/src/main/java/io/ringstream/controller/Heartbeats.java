@@ -53,6 +53,7 @@ final class Heartbeats {
   private final Map<Integer, String> certificates = new HashMap<>();
   private final MetadataPublisher publisher = new MetadataPublisher();
   private Readiness readiness = Readiness.of(Set.of());
+  private boolean hasLostNode;
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
   private record Probe(long sender, long answerer) {}
@@ -158,7 +159,21 @@ final class Heartbeats {
         liveness.nodeReport(node).ifPresent(report -> catchingUp.put(node, completeGroups(report)));
       }
     }
-    readiness = new Readiness(Set.copyOf(ready), Map.copyOf(catchingUp));
+    var next = new Readiness(Set.copyOf(ready), Map.copyOf(catchingUp));
+    hasLostNode |=
+        metadata.membership().memberIds().stream()
+            .anyMatch(node -> readiness.isUp(node) && !next.isUp(node));
+    readiness = next;
+  }
+
+  /**
+   * Whether a node has gone since the last call. Batches wait for it as their third replica until
+   * their leaders hear that.
+   */
+  boolean takeNewsOfLoss() {
+    boolean hasNews = hasLostNode;
+    hasLostNode = false;
+    return hasNews;
   }
 
   private static Set<Integer> completeGroups(NodeReport report) {

@@ -70,6 +70,10 @@ final class LongPolls {
     due.forEach(this::release);
   }
 
+  void releaseAll() {
+    List.copyOf(held).forEach(this::release);
+  }
+
   private void release(Held<?> waiting) {
     if (held.remove(waiting)) {
       waiting.send(committed.get());

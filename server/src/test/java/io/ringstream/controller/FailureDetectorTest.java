@@ -41,6 +41,40 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aProcessThatBreaksItsConnectionAndKeepsRefusingIsDownAtOnce() {
+    leadAndHearOnce();
+    breakConnection();
+    refuse();
+    refuse();
+    assertThat(liveness.isUp(NODE)).isTrue();
+
+    refuse();
+    assertThat(liveness.isDown(NODE)).isTrue();
+  }
+
+  @Test
+  void aBrokenConnectionAloneCostsNothing() {
+    leadAndHearOnce();
+    breakConnection();
+    refuse();
+    answerFor(0, INCARNATION);
+
+    assertThat(liveness.isUp(NODE)).isTrue();
+    assertThat(peers.waiting(AskIncarnation.class)).isEmpty();
+  }
+
+  @Test
+  void aProcessThatCallsButCannotBeCalledIsTakenForEndedOnlyOnce() {
+    aProcessThatBreaksItsConnectionAndKeepsRefusingIsDownAtOnce();
+    beat();
+
+    breakConnection();
+
+    assertThat(peers.waiting(AskIncarnation.class)).isEmpty();
+    assertThat(liveness.isUp(NODE)).isTrue();
+  }
+
+  @Test
   void aBusyProcessStaysUpButNotForEver() {
     leadAndHearOnce();
 
@@ -169,6 +203,11 @@ class FailureDetectorTest {
             List.of(),
             List.of(),
             Status.Delays.NONE));
+  }
+
+  private void breakConnection() {
+    peers.breakConnectionTo(NODE);
+    loop.runFor(0);
   }
 
   private void refuse() {

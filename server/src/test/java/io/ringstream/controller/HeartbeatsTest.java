@@ -134,6 +134,19 @@ class HeartbeatsTest {
     assertThat(metadata.readersOf(0, readiness)).containsExactly(1, 0);
   }
 
+  @Test
+  void theLossOfANodeIsNewsOnce() {
+    beat(metadata.membership().members().get(1), 7, 0);
+    assertThat(heartbeats.takeNewsOfLoss()).isFalse();
+
+    liveness.refused(1);
+    heartbeats.reconcile(metadata);
+    assertThat(heartbeats.takeNewsOfLoss()).isTrue();
+
+    heartbeats.reconcile(metadata);
+    assertThat(heartbeats.takeNewsOfLoss()).isFalse();
+  }
+
   private HeartbeatResponse replyToANodeThatLacksShardOne() {
     replicas =
         List.of(new ReplicaStatus(0, true, false, Set.of(0, 1), null), ReplicaStatus.closed(1));

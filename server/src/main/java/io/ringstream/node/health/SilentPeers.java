@@ -185,7 +185,7 @@ public final class SilentPeers implements Rpc {
   }
 
   @Override
-  public void whenConnectionBreaks(IntConsumer listener) {
-    network.whenConnectionBreaks(listener);
+  public Runnable whenConnectionBreaks(IntConsumer listener) {
+    return network.whenConnectionBreaks(listener);
   }
 }

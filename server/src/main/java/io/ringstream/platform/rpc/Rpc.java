@@ -53,6 +53,9 @@ public interface Rpc {
 
   /**
    * Tells the listener each node to which a connection ends, which is the first sign of a crash.
+   * Returns how to end that.
    */
-  default void whenConnectionBreaks(IntConsumer listener) {}
+  default Runnable whenConnectionBreaks(IntConsumer listener) {
+    return () -> {};
+  }
 }

@@ -212,8 +212,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   @Override
-  public void whenConnectionBreaks(IntConsumer listener) {
+  public Runnable whenConnectionBreaks(IntConsumer listener) {
     breakListeners.add(listener);
+    return () -> breakListeners.remove(listener);
   }
 
   @Override

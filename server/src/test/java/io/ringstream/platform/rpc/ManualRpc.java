@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** Node 0's network, in which each request waits until a test replies to it. */
@@ -17,6 +18,7 @@ public final class ManualRpc implements Rpc {
   private record Call(RpcRequest<?> request, long timeoutMillis, CompletableFuture<Object> reply) {}
 
   private final Map<Integer, NodeAddress> addresses = new HashMap<>();
+  private final List<IntConsumer> breakListeners = new ArrayList<>();
   private final List<Call> waiting = new ArrayList<>();
   private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
@@ -70,6 +72,16 @@ public final class ManualRpc implements Rpc {
   @Override
   public void meet(Collection<NodeAddress> members) {
     members.forEach(member -> addresses.put(member.id(), member));
+  }
+
+  @Override
+  public Runnable whenConnectionBreaks(IntConsumer listener) {
+    breakListeners.add(listener);
+    return () -> breakListeners.remove(listener);
+  }
+
+  public void breakConnectionTo(int node) {
+    breakListeners.forEach(listener -> listener.accept(node));
   }
 
   public NodeAddress addressOf(int node) {
