@@ -23,6 +23,7 @@ import java.util.function.LongConsumer;
 final class TrainingLoad {
   private static final long LINKS = 3_000_000;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(25);
+  private static final Duration PURGE_LIMIT = Duration.ofSeconds(10);
   private static final int LARGE_SENDERS = 12;
   private static final int SMALL_SENDERS = 48;
   private static final int ANALYSTS = 32;
@@ -63,6 +64,9 @@ final class TrainingLoad {
         }
       }
     }
+    // A purge closes the segments and takes a snapshot. If a node first loaded those classes under
+    // load, its JVM would discard all optimised code that reads memory outside the heap.
+    Deadline.after(PURGE_LIMIT).await(() -> client.cuts().find("old").purged());
   }
 
   private void repeat(LongConsumer step, Deadline deadline) {
