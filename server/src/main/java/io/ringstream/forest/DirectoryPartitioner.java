@@ -12,8 +12,6 @@ public record DirectoryPartitioner(int partitions) {
   static final int KEY_BITS = 38;
 
   private static final long KEY_MASK = (1L << KEY_BITS) - 1;
-  private static final int PLACE_BITS = Long.SIZE - KEY_BITS;
-  private static final int LABELS_SORTED_TOGETHER = 8;
 
   public int ofLabel(long low) {
     return (int) ((key(low) * partitions) >>> KEY_BITS);
@@ -46,35 +44,22 @@ public record DirectoryPartitioner(int partitions) {
    * @param labels two longs each
    */
   public int[][] sortedPlaces(long[] labels) {
-    Objects.checkIndex(labels.length / 2, 1 << PLACE_BITS);
-    int[][] places = places(labels);
-    for (int[] ofPartition : places) {
-      if (ofPartition.length > 1) {
-        sort(labels, ofPartition);
+    int placeBits = Long.SIZE - KEY_BITS;
+    long[] keyed = new long[Objects.checkIndex(labels.length / 2, 1 << placeBits)];
+    int[] counts = new int[partitions];
+    for (int place = 0; place < keyed.length; place++) {
+      keyed[place] = ((key(labels[2 * place + 1]) << placeBits) ^ Long.MIN_VALUE) | place;
+      counts[ofLabel(labels[2 * place + 1])]++;
+    }
+    Arrays.sort(keyed);
+    int[][] places = new int[partitions][];
+    for (int partition = 0, next = 0; partition < partitions; partition++) {
+      places[partition] = new int[counts[partition]];
+      for (int i = 0; i < counts[partition]; i++) {
+        places[partition][i] = (int) keyed[next++] & ((1 << placeBits) - 1);
       }
     }
     return places;
-  }
-
-  /** Keys are uniform, so one pass puts each label of a partition among a few neighbours. */
-  private void sort(long[] labels, int[] places) {
-    int buckets = Math.ceilDiv(places.length, LABELS_SORTED_TOGETHER);
-    int[] starts = new int[buckets + 1];
-    for (int place : places) {
-      starts[bucket(labels[2 * place + 1], buckets)]++;
-    }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      starts[bucket + 1] += starts[bucket];
-    }
-    long[] keyed = new long[places.length];
-    for (int place : places) {
-      long low = labels[2 * place + 1];
-      keyed[--starts[bucket(low, buckets)]] = ((key(low) << PLACE_BITS) ^ Long.MIN_VALUE) | place;
-    }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      Arrays.sort(keyed, starts[bucket], starts[bucket + 1]);
-    }
-    Arrays.setAll(places, i -> (int) keyed[i] & ((1 << PLACE_BITS) - 1));
   }
 
   static long key(long low) {
