@@ -31,6 +31,10 @@ public final class NameRunWriter {
   private long[] rowWords = new long[SetRows.WORDS];
   private int rows;
 
+  // This field only keeps the compiler from removing the reads that prefetch.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
+
   /** More names than expected make lookups slower, but not wrong. */
   public NameRunWriter(
       PagedFileWriter file, DirectoryPartitioner partitioning, long expectedNames) {
@@ -74,6 +78,22 @@ public final class NameRunWriter {
     endRecord(high, low, start);
   }
 
+  /**
+   * Starts to fetch the rows of the sets whose labels have those low halves. Between two steps of a
+   * writer, other work pushes the table out of the processor's cache.
+   */
+  public void prefetchRows(long[] setLows) {
+    int[] firstWords = new int[setLows.length];
+    for (int i = 0; i < setLows.length; i++) {
+      firstWords[i] = Math.max(0, slots[slotOf(setLows[i])] - 1) * SetRows.WORDS;
+    }
+    long sum = 0;
+    for (int at : firstWords) {
+      sum += rowWords[at] + rowWords[at + SetRows.WORDS - 1];
+    }
+    prefetched = sum;
+  }
+
   /** Adds a record of another run, whose set has that row here. */
   void addCopy(NameRecordCodec other, int row) {
     int start = records.position();
@@ -97,7 +117,7 @@ public final class NameRunWriter {
     if (size > 0 && size <= partitions) {
       return NameRecordCodec.NO_ROW;
     }
-    int slot = (int) low & (slots.length - 1);
+    int slot = slotOf(low);
     for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       int at = (slots[slot] - 1) * SetRows.WORDS;
       if (rowWords[at] == high && rowWords[at + 1] == low && rowWords[at + 2] == size) {
@@ -116,6 +136,10 @@ public final class NameRunWriter {
     rowWords[at + 2] = size;
     slots[slot] = ++rows;
     return rows - 1;
+  }
+
+  private int slotOf(long setLow) {
+    return (int) setLow & (slots.length - 1);
   }
 
   private void endRecord(long high, long low, int start) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class EraWriter {
   private static final int STEP_NAMES = 4_096;
-  private static final int PREFETCH_NAMES = 128;
   private static final long MAX_BYTES_PER_NAME = 64;
   private static final long RETRY_MILLIS = 500;
 
@@ -129,11 +128,8 @@ final class EraWriter {
       return;
     }
     int to = Math.min(entries.length, from + STEP_NAMES);
-    for (int i = from; i < to; i++) {
-      if (i % PREFETCH_NAMES == 0) {
-        era.prefetch(entries, i, Math.min(to, i + PREFETCH_NAMES));
-      }
-      era.copyTo(run, entries[i]);
+    for (int i = from; i < to; i += Memtable.PREFETCH_NAMES) {
+      era.copyTo(run, entries, i, Math.min(to, i + Memtable.PREFETCH_NAMES));
     }
     if (to < entries.length) {
       loop.after(pauseMillis, () -> write(run, entries, to, whenWritten));

@@ -111,6 +111,7 @@ final class Home {
         ByteBuffer.allocate(
             (names - unknown) * ClaimCodec.MAX_STATE_BYTES + unknown * ClaimCodec.MAX_WON_BYTES);
     for (int name = 0; name < names; name++) {
+      memtable.prefetchBuckets(fingerprints, name);
       if (!search.putState(out, name)) {
         long entry =
             memtable.reserve(

@@ -33,6 +33,10 @@ import java.util.TreeMap;
  */
 final class Memtable implements AutoCloseable {
   static final long NONE = 0;
+
+  /** The lines of this many names stay in the fastest cache until they are used. */
+  static final int PREFETCH_NAMES = 128;
+
   private static final int FILTER_BITS = 24;
   private static final int ENTRY_BYTES = 6 * Long.BYTES + Integer.BYTES;
   private static final int LOW = 8;
@@ -233,6 +237,21 @@ final class Memtable implements AutoCloseable {
     return false;
   }
 
+  /**
+   * Call this for each name in turn, before it is reserved. A window's names have too many buckets
+   * for the processor's cache to have kept them since {@link #findAll}.
+   */
+  void prefetchBuckets(long[] fingerprints, int name) {
+    if (name % PREFETCH_NAMES == 0) {
+      int end = Math.min(fingerprints.length / 2, name + PREFETCH_NAMES);
+      long sum = 0;
+      for (int ahead = name; ahead < end; ahead++) {
+        sum += word(bucketOf(fingerprints[2 * ahead + 1]));
+      }
+      prefetched = sum;
+    }
+  }
+
   /** Adds a name that the table lacks to the newest era, and returns its entry. */
   long reserve(long high, long low, byte pendingState) {
     lapStart = next - lapStart == capacity ? next : lapStart;
@@ -412,17 +431,28 @@ final class Memtable implements AutoCloseable {
       return all;
     }
 
-    /** Starts to fetch some entries, so that the processor waits for many at once. */
-    void prefetch(int[] order, int from, int to) {
+    /** It first fetches all that they need, so that the processor waits for many reads at once. */
+    void copyTo(NameRunWriter run, int[] order, int from, int to) {
+      run.prefetchRows(prefetch(order, from, to));
+      for (int i = from; i < to; i++) {
+        copyTo(run, order[i]);
+      }
+    }
+
+    /** Returns the low halves of their sets' labels. */
+    private long[] prefetch(int[] order, int from, int to) {
+      long[] setLows = new long[to - from];
       long sum = 0;
       for (int i = from; i < to; i++) {
         long at = locate(order[i]);
         sum += field(at) + field(at + STATE);
+        setLows[i - from] = field(at + SET_LOW);
       }
       fetched = sum;
+      return setLows;
     }
 
-    void copyTo(NameRunWriter run, int name) {
+    private void copyTo(NameRunWriter run, int name) {
       long at = locate(name);
       long state = field(at + STATE);
       run.add(

@@ -51,6 +51,7 @@ final class StandbyBinds {
 
     for (int name = 0; name < known.length; name++) {
       checkState(known[name] == Memtable.NONE, "a name was won twice");
+      memtable.prefetchBuckets(fingerprints, name);
       long high = fingerprints[2 * name];
       long low = fingerprints[2 * name + 1];
       in.bindNext(memtable, memtable.reserve(high, low, ClaimCodec.PENDING));
