@@ -79,3 +79,10 @@ Three tests had waited for a replay, which [a takeover](taking-over-the-ring.md)
 | `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |
 
 `PairTableIT` failed once for [a fault in the product](bugs/a-fold-never-begins-after-an-early-checkpoint.md). It has since gained one more cut before its faults, which must drop links and be purged. No limit, fault or assertion was changed.
+
+## The simulation's clients and settings
+
+| Test | Change |
+|---|---|
+| `Analysts` | The deadline for a listing of members [counted the client's own pauses](bugs/simulation-gives-a-long-listing-one-deadline.md). After the faults, it now pauses after only its first 100 pages, as the listings of links do. The deadline, the pages and their checks are the same, and shorter listings are unchanged. The cluster has more of the 90 s for a longer one. |
+| `Shape` | A quarter of the seeds keep a table of pairs, not half, since it is off by default. The seeds of small jobs keep their three quarters. |

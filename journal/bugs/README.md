@@ -44,8 +44,8 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A misspelled tag in text that a cut computes spared nothing](a-misspelled-tag-in-computed-text-spares-nothing.md)
 - [Files of producers stayed unmerged until the next snapshot](files-of-producers-wait-for-a-snapshot.md)
 - [A leaving replica had the only copy of some links, and would not lend them in a new epoch](leaver-with-the-only-copy-lends-nothing-in-a-new-epoch.md)
-- [A discarded replica takes its files of producers with it (open)](a-discarded-replica-takes-the-only-files-of-producers-with-it.md)
-- [A new head waits for a stage in a full ring (open)](a-new-head-waits-for-a-stage-in-a-full-ring.md)
+- [A discarded replica took the only files of producers with it](a-discarded-replica-takes-the-only-files-of-producers-with-it.md)
+- [The controller did not hear a head that took over between two watermarks](a-new-head-waits-for-a-stage-in-a-full-ring.md)
 
 ## Older and copied disks
 

@@ -1,6 +1,6 @@
 # The controller did not hear a head that took over between two watermarks
 
-- **Found by:** seeds 900109 and 32900003 of the simulation, at `cfc5965c`. No release had the bug.
+- **Found by:** seeds 900109 and 32900003 of the simulation, at `cfc5965c`. Five real nodes then showed it too, when their head was killed during a cut: they gave no fresh answer for 152 s. No release had the bug.
 - **How it showed:** "No progress towards: every order has ended". The new head asked for a stage, and the controller refused for ever: a stage must retire before another opens. No link was lost, and no answer was wrong.
 - **Cause:** The controller drops a head's report if it seems older than the last, since a poll that timed out can arrive late. One sign of that was a lower "last watermark reached". A head that takes over between two watermarks has reached none, and reports -1.
   So all its reports were dropped until it reached one. Meanwhile the controller freed no stage. If the backlog needed more eras than the ring had room for, the head never got there. In the two seeds the old heads had reported 220 and 218.

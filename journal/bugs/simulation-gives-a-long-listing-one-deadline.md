@@ -11,3 +11,6 @@ Most of that is the wait for the view's ring to confirm the watermark. The deadl
 A deadline for each page would have let a listing take 90 s a page. Larger pages would have tested fewer cursors.
 
 **Test:** At that commit, the seed fails with the old check and passes with the new one.
+
+**Again, for members:** Seed 900098 listed a group of 357 members one at a time, over the slowest network. Its 312 right pages took the cluster 0.185 s each, and the client paused for 32 of the 90 s.
+The size of those pages was drawn for a dozen pages, but the seeds with stalls add hundreds of entities. Once the faults have ended, this client too now pauses after only its first 100 pages. Its deadline is the same 90 s.

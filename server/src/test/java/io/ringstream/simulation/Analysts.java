@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import static io.ringstream.simulation.Investigators.PAUSES_UNDER_DEADLINE;
 import static io.ringstream.simulation.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -195,6 +196,7 @@ final class Analysts {
     private final Consumer<Refusal> refused;
     private final Set<String> listed = new HashSet<>();
     private Answer.Members first;
+    private int calmPages;
 
     Listing(
         String entity,
@@ -226,7 +228,8 @@ final class Analysts {
               finished.accept(page);
             } else {
               world.happened(Event.LATER_PAGE, entity);
-              world.after(world.around(100 * MILLI), () -> turn(page.next()));
+              boolean pauses = fleet.isStormy() || ++calmPages <= PAUSES_UNDER_DEADLINE;
+              world.after(pauses ? world.around(100 * MILLI) : 0, () -> turn(page.next()));
             }
           },
           refusal ->

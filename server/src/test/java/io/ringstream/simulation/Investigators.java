@@ -39,7 +39,7 @@ final class Investigators {
    * When the cluster has a deadline, a client pauses after only so many pages of a listing. Its own
    * pauses would otherwise use up the time that is meant for the cluster.
    */
-  private static final int PAUSES_UNDER_DEADLINE = 100;
+  static final int PAUSES_UNDER_DEADLINE = 100;
 
   private final World world;
   private final Fleet fleet;
