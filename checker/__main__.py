@@ -9,6 +9,7 @@ import time
 import traceback
 from pathlib import Path
 
+import changes
 import selftest
 import verdict
 from administration import Jobs, Watches, intrude
@@ -89,6 +90,7 @@ def record(client, options, webhook_address, disturb):
     threads += [spawn(client, workload.send, rng(f"p{n}"), f"p{n}", options.rate / PRODUCERS) for n in range(PRODUCERS)]
     threads += [spawn(client, workload.ask, rng(f"a{n}")) for n in range(ANALYSTS)]
     threads += [spawn(client, workload.send_beacons, rng("beacons")), spawn(client, jobs.follow_purges)]
+    threads += [spawn(client, changes.follow, workload, rng(f"changes{n}")) for n in range(2)]
     for node in range(len(client.urls)):
         threads += [spawn(client, workload.probe, rng(f"probe{node}"), node), spawn(client, workload.monitor, node)]
     spawn(client, disturb, workload, rng("faults")).join()

@@ -15,6 +15,7 @@ PROMISES = {
     "REACH": "Reach gives the fewest hops, and everything if it is complete.",
     "SEARCH": "Search gives matching entities, and all of them if it is complete.",
     "GROUP_IDS": "The same members have the same id, and two groups at one watermark have different ids.",
+    "CHANGES": "The feed of changes has each new group once, in steps that never change, or it shows a gap.",
     "JOBS": "A job is never lost, keeps its scope, ends once, and takes effect in turn.",
     "COUNTS": "Dropped, held, matched and exact dry runs are right.",
     "MAX_DROPPED": "A cut fails if it would drop more than its limit, and never otherwise.",

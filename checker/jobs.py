@@ -110,13 +110,15 @@ def _taggings_during(cut: dict[str, Any], last: dict[tuple[str, str], dict[str, 
 
 def _cut(intent, job, taggings, history, findings):
     selected = history.select(intent["tree"], job["scope"])
+    dropped = history.unheld(selected, intent["holds"], job["scope"])
     if "no stored link has" in (job.get("reason") or ""):
         tags = {tag for index in history.select(None, job["scope"])
                 for tag in history.tagged(index, scope=job["scope"]).tags}
         is_missing = not any(f'the tag "{tag}"' in job["reason"] for tag in tags)
         findings.require("JOBS", is_missing, "a cut failed for a tag that a link has", job)
+        is_at_stake = any(history.tagged(index, scope=job["scope"]).tags for index in dropped)
+        findings.require("JOBS", is_at_stake, "a cut failed for a tag, and would drop no tagged link", job)
         return
-    dropped = history.unheld(selected, intent["holds"], job["scope"])
     links = {index: history.tagged(index, scope=job["scope"]) for index in dropped} if taggings else {}
     drops, holds = evaluator(intent["tree"]), [evaluator(hold) for hold in intent["holds"]]
     for tagging in taggings:

@@ -20,6 +20,7 @@ class History:
         self.added_tags = defaultdict(list)  # For a link's index: (scope, watermark, tag).
         self.mutes = {}  # For an id: (from, until, the links' indexes).
         self.changes = {0}  # The watermarks at which a job changed the groups.
+        self.reshaped = set()  # Those at which it dropped, hid or showed a link.
         self.incident, self.by_parent = defaultdict(list), defaultdict(list)
         for index, link in enumerate(self.links):
             self.incident[link.src].append(index)
@@ -57,6 +58,8 @@ class History:
         for index in indexes:
             self.dropped_at[index] = watermark
         self.changes.add(watermark)
+        if indexes:
+            self.reshaped.add(watermark)
 
     def tag(self, indexes, tag, scope, watermark):
         for index in indexes:
@@ -66,6 +69,7 @@ class History:
         test = evaluator(tree)
         self.mutes[id] = (start, end, {index for index, link in enumerate(self.links) if test(link)})
         self.changes |= {start, end} - {inf}
+        self.reshaped |= {start, end} - {inf}
 
 
 class Graph:
@@ -89,6 +93,11 @@ class Graph:
                 if index not in self._muted:
                     self._join(history.links[index])
         self._next = end
+
+    def arrivals(self, until: int) -> list[Link]:
+        """The unmuted links that come after this graph's watermark, up to another."""
+        end = bisect_right(self.history.saved_at, until)
+        return [self.history.links[index] for index in range(self._next, end) if index not in self._muted]
 
     def root(self, name):
         """Returns None for an unknown entity."""

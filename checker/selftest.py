@@ -42,6 +42,20 @@ def alert(number, watermark):
     return {"number": number, "watch": "w", "a": A, "b": C, "watermark": watermark}
 
 
+def feed(after: int, watermark: int, *steps: dict[str, object]) -> dict[str, object]:
+    reply = {"watermark": watermark, "steps": list(steps)}
+    return exchange("changes", "GET", "/v1/changes", reply, query={"after": after, "limit": 9})
+
+
+def step(start: int, end: int, *records: dict[str, object]) -> dict[str, object]:
+    return {"from": start, "to": end, "omitted": 0, "groups": list(records)}
+
+
+TRIANGLE = {"group": "abc", "size": 3, "was": [], "added": 3, "links": [shown(AB)]}
+PAIR = {"group": "de", "size": 2, "was": [], "added": 2, "links": [shown(DE)]}
+GAPS = [{"from": 0, "to": 5, "gap": "cut"}, {"from": 5, "to": 7, "gap": "mute"}]
+
+
 def story():
     """A triangle and a pair. A cut drops A-B and spares the held B-C; a mute then hides A-C."""
     hop = {"hops": 1, "via": A}
@@ -69,6 +83,8 @@ def story():
         "reach": answer("reach", {"entity": A, "hops": 2}, 2, complete=True, entities=[
             {"entity": A, "hops": 0, "via": None}, {"entity": B, **hop}, {"entity": C, **hop}]),
         "search": answer("search", {"q": "10.0.0.0/30"}, 2, complete=True, entities=[A, B, C]),
+        "changes": feed(0, 2, step(0, 1, TRIANGLE), step(1, 2, PAIR)),
+        "changes again": feed(1, 2, step(1, 2, PAIR)),
         "intent 1": intent("cut", "early", ["sensor", "s"]),
         "early": job("cut", "early", "running", 3),
         "hold": exchange("hold", "PUT", "/v1/holds/h", {"holds": {"h": {}}, "cancelled": ["early"]},
@@ -81,11 +97,13 @@ def story():
         "intent 3": intent("mute", "m", ["kind", "tls"]),
         "mute": job("mute", "m", "done", 6, watermark=7, matched=1),
         "after mute": answer("summary", {}, 7, ["m"], links=4, entities=4, groups=2, largest=2),
+        "gaps": feed(0, 7, *GAPS),
         "post": {"type": "webhook", "alert": alert(1, 1)},
         "alerts": exchange("alerts", "GET", "/v1/alerts", {"alerts": [alert(1, 1)]}, query={"after": 0}),
         "no more alerts": exchange("alerts", "GET", "/v1/alerts", {"alerts": []}, query={"after": 1}),
         "intrusion": exchange("intrusion", "GET", "/v1/summary", {}, 401),
         "refusal": {**exchange("question", "GET", "/v1/summary", {"code": "unavailable"}, 503), "retry_after": "1"},
+        "fault": {"type": "fault", "fault": "kill", "nodes": [1], "began": 0},
         "demand": {"type": "demand", "met": True},
         "load ends": {"type": "load_ends"},
         "end": {"type": "end"},
@@ -119,6 +137,18 @@ MISTAKES = [
     ("SEARCH", "a name is outside the network", {"search": {"entities": [A, B, C, D]}}),
     ("GROUP_IDS", "two groups share an id", {"group": {"group": "abc"}}),
     ("GROUP_IDS", "a group has two ids", {"tree": {"group": "other"}}),
+    ("GROUP_IDS", "a step gives another id", {"changes": {"steps": [step(0, 1, {**TRIANGLE, "group": "x"})]}}),
+    ("CHANGES", "a step is skipped", {"changes again": {"steps": []}}),
+    ("CHANGES", "a record is missing", {"changes": {"steps": [step(0, 1), step(1, 2, PAIR)]}}),
+    ("CHANGES", "a record comes twice", {"changes": {"steps": [step(0, 1, TRIANGLE, TRIANGLE), step(1, 2, PAIR)]}}),
+    ("CHANGES", "a record has a wrong past",
+     {"changes": {"steps": [step(0, 1, {**TRIANGLE, "added": 1, "was": [{"group": "ab", "size": 2}]}), step(1, 2, PAIR)]}}),
+    ("CHANGES", "a record's link is invented",
+     {"changes": {"steps": [step(0, 1, {**TRIANGLE, "links": [shown([A, B, 9, "s", "dns", []])]}), step(1, 2, PAIR)]}}),
+    ("CHANGES", "two steps overlap", {"changes again": {"steps": [step(0, 2, TRIANGLE, PAIR)]}}),
+    ("CHANGES", "a step outlives a cut", {"gaps": {"steps": [step(0, 1, TRIANGLE), {**GAPS[0], "from": 1}, GAPS[1]]}}),
+    ("CHANGES", "one lost node leaves a gap", {"changes again": {"steps": [{"from": 1, "to": 2, "gap": "rebuild"}]}}),
+    ("CHANGES", "a mute leaves no gap", {"gaps": {"steps": GAPS[:1]}}),
     ("JOBS", "a scope changes", {"queued": {"scope": 3}}),
     ("JOBS", "an accepted job is forgotten", {"cancelled": {"status": 404}}),
     ("COUNTS", "a cut drops a held link", {"cut": {"dropped": 2, "held": 0}}),

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 
 import alerts
 import availability
+import changes
 import jobs
 from answers import Answer
 from client import NO_REPLY, NOT_SENT, UNDECIDED
@@ -43,7 +44,7 @@ def judge(record, processes):
     for event in record:
         events[event["type"]].append(event)
     seen = Seen((event["at"], event["reply"].get(key) or 0) for key in ("watermark", "scope")
-                for event in succeeded(events["send"] + events["question"] + events["job"]))
+                for event in succeeded(events["send"] + events["question"] + events["job"] + events["changes"]))
     check_replies(record, events, findings)
     check_freshness(events, seen, findings)
     copies = events["run"][0]["copies"]
@@ -61,6 +62,7 @@ def judge(record, processes):
 
 
 def check_replies(record, events, findings):
+    has_upgrade = any(event.get("legacy") for event in record)
     for event in record:
         status, type = event.get("status", NO_REPLY), event["type"]
         if status in (NOT_SENT, NO_REPLY):
@@ -74,8 +76,8 @@ def check_replies(record, events, findings):
         else:
             is_late = (status == 409 and ("cursor" in event["query"] or type == "job" and event["method"] == "DELETE")
                        or status == 409 and event.get("outside_window")
-                       or status == 409 and "the upgrade is finalized" in event["reply"].get("detail", "")
-                       or status == 404 and type == "tags"
+                       or has_upgrade and status == 409 and "the upgrade is finalized" in event["reply"].get("detail", "")
+                       or has_upgrade and status == 404 and type == "tags"
                        or status == 404 and event["method"] == "DELETE" and type != "job")
             findings.require("REPLIES", status in (200, 202) or is_late, "an unexpected status", event)
     for event in events["demand"]:
@@ -134,6 +136,7 @@ def check_graphs(events, history, horizon, processes, findings):
     claims += [(alert["watermark"], alert) for alert in raised.values()]
     if events["end"]:
         findings.require("ALERTS_TRUE", all(at <= horizon for at, _ in claims), "an alert is from the future")
+    claims += [(step.start, step) for step in changes.collect(events, history, findings) if step.end <= horizon]
     for claim in sorted((claim for claim in claims if claim[0] <= horizon), key=lambda claim: claim[0]):
         periods[bisect_right(starts, claim[0]) - 1].append(claim)
     _work = (history, alerts.watches(events), list(zip(starts, starts[1:] + [horizon + 1], periods)))
@@ -168,6 +171,8 @@ def _check_period(number):
         graph.advance(watermark)
         if isinstance(claim, dict):
             alerts.check_truth(graph, claim, watches, findings)
+        elif isinstance(claim, changes.Step):
+            changes.check(graph, claim, findings, group_ids)
         elif claim[0]["path"] != "/v1/dry-runs":
             Answer(graph, claim, findings, group_ids).check()
         elif claim[0]["reply"]["exact"]:
