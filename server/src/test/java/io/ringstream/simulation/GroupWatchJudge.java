@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 record GroupWatchJudge(
     World world,
     Oracle oracle,
+    String id,
     Watch.Definition watch,
     List<Alert> alerts,
     LongFunction<Graph> graphs,
@@ -58,6 +59,7 @@ record GroupWatchJudge(
     boolean wasPassed =
         auditLog.stream()
             .filter(entry -> entry.action().equals("watches.passed"))
+            .filter(entry -> List.of(entry.subject().split(", ")).contains(id))
             .anyMatch(
                 entry ->
                     before.stream()

@@ -172,7 +172,7 @@ final class Watchers {
     Watch.Definition watch = onGroups.get(id);
     List<Alert> own = alerts.values().stream().filter(it -> it.watch().equals(id)).toList();
     return new GroupWatchJudge(
-        world, oracle, watch, own, at -> graphOf(watch, at), switchesOf(watch));
+        world, oracle, id, watch, own, at -> graphOf(watch, at), switchesOf(watch));
   }
 
   void judge(List<AuditEntry> auditLog) {
