@@ -9,8 +9,8 @@ final class CoreLoadProbe {
   private static final long SAMPLE_MILLIS = 1_000;
   private static final double BUSY_WEIGHT = 0.3;
 
-  /** Only a host that takes time away for half a minute counts. */
-  private static final double STOLEN_WEIGHT = 0.04;
+  /** A host takes time away in spells of ten seconds or more, whose start must show at once. */
+  private static final double STOLEN_WEIGHT = 0.4;
 
   private double busy;
   private double stolen;

@@ -9,17 +9,24 @@ import io.ringstream.metadata.ReplicaPlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which nodes of a large cluster the metadata lists as {@linkplain BusyNode busy}. A node
- * sheds its work in two steps, and takes it back in the same two. Each step back needs so much idle
- * time that the work will fit. A new leader keeps the marks, and starts counting again.
+ * Decides which nodes of a large cluster the metadata lists as {@linkplain BusyNode busy}.
+ *
+ * <p>A <i>full</i> node sheds its work in two steps, and takes it back in the same two. Each step
+ * back needs so much idle time that the work will fit. A {@linkplain CoreLoads#isWeak weak} one
+ * sheds all at once, since every round would wait for it however little it had to do, and takes it
+ * back soon after its host has let go. A new leader treats the marks that it finds like those of
+ * weak nodes. See journal/slowest-rounds.md.
  */
 public final class BusyNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(BusyNodeDetector.class);
@@ -43,8 +50,11 @@ public final class BusyNodeDetector {
 
   static final int RETURN_AFTER_SECONDS = 30;
 
-  /** At most one worker in so many is marked. */
-  private static final int WORKERS_PER_MARK = 8;
+  static final int STEADY_FOR_SECONDS = 5;
+
+  // No node is marked for either cause while one worker in so many has a mark.
+  private static final int WORKERS_PER_FULL = 8;
+  private static final int WORKERS_PER_WEAK = 4;
 
   private final NodeLiveness liveness;
   private final LongSupplier clock;
@@ -52,6 +62,9 @@ public final class BusyNodeDetector {
   // For how many judgements in a row each node has been so.
   private final Map<Integer, Integer> fullSeconds = new HashMap<>();
   private final Map<Integer, Integer> idleSeconds = new HashMap<>();
+
+  /** The nodes that this leader has marked for being full. */
+  private final Set<Integer> full = new HashSet<>();
 
   private long nextJudgementMillis = Long.MIN_VALUE;
 
@@ -88,28 +101,60 @@ public final class BusyNodeDetector {
     metadata.membership().busy().stream()
         .filter(marked -> workers.contains(marked.node()))
         .forEach(marked -> review(metadata, marked, loads).ifPresent(busy::add));
-    if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_MARK) {
+    markWeak(metadata, workers, loads, busy);
+    if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_FULL) {
+      ClusterMetadata next = metadata.withBusy(List.copyOf(busy));
       workers.stream()
-          .filter(node -> isFullFor(node, SPARE_AFTER_SECONDS) || loads.isWeak(node))
-          .filter(node -> !metadata.isSpared(node) && neighboursHaveRoom(metadata, loads, node))
-          .max(Comparator.comparingInt(loads::stolenFrom).thenComparingInt(loads::of))
-          .ifPresent(node -> busy.add(mark(node, loads)));
+          .filter(node -> isFullFor(node, SPARE_AFTER_SECONDS))
+          .filter(node -> !next.isSpared(node) && neighboursHaveRoom(next, loads, node))
+          .max(Comparator.comparingInt(loads::of))
+          .ifPresent(node -> busy.add(markFull(node, loads)));
     }
+    full.removeIf(node -> busy.stream().noneMatch(marked -> marked.node() == node));
     return busy;
   }
 
+  /** Adds the weak nodes to {@code busy}, the weakest first. */
+  private void markWeak(
+      ClusterMetadata metadata, List<Integer> workers, CoreLoads loads, List<BusyNode> busy) {
+    Comparator<Integer> weakestFirst = Comparator.comparingInt(node -> -loads.stolenFrom(node));
+    for (int node : workers.stream().filter(loads::isWeak).sorted(weakestFirst).toList()) {
+      ClusterMetadata next = metadata.withBusy(List.copyOf(busy));
+      boolean isWithinLimit =
+          next.isSpared(node)
+              || busy.size() < metadata.membership().workers().size() / WORKERS_PER_WEAK;
+      if (isWithinLimit && !next.isSparedHomes(node) && eachShardHasRoom(next, loads, node)) {
+        LOG.info(
+            "Node {} loses {}% of its time to its host, and hands over its shards, homes and clients",
+            node, loads.stolenFrom(node));
+        busy.removeIf(marked -> marked.node() == node);
+        busy.add(new BusyNode(node, false));
+        idleSeconds.remove(node);
+      }
+    }
+  }
+
   /** Its neighbours get its work, so all are measured afresh. */
-  private BusyNode mark(int node, CoreLoads loads) {
+  private BusyNode markFull(int node, CoreLoads loads) {
     LOG.info(
         "Node {} is {}% busy, with {}% stolen by its host, against {}% on the others. It hands over its shards and clients",
         node, loads.of(node), loads.stolenFrom(node), loads.median());
     fullSeconds.clear();
+    full.add(node);
     return new BusyNode(node, true);
   }
 
   /** The node's mark from now on, if it keeps one. */
   private Optional<BusyNode> review(ClusterMetadata metadata, BusyNode marked, CoreLoads loads) {
     int node = marked.node();
+    if (!full.contains(node)) {
+      if (count(idleSeconds, node, liveness.isUp(node) && loads.isSteady(node)) < STEADY_FOR_SECONDS) {
+        return Optional.of(marked);
+      }
+      idleSeconds.remove(node);
+      LOG.info("Node {} loses little time to its host, and gets work again", node);
+      return Optional.empty();
+    }
     int fitsPercent = marked.keepsHomes() ? FITS_THE_REST_PERCENT : FITS_HOMES_PERCENT;
     boolean hasRoom = loads.of(node) <= fitsPercent && loads.isSteady(node);
     if (count(idleSeconds, node, hasRoom) >= RETURN_AFTER_SECONDS) {
@@ -120,9 +165,8 @@ public final class BusyNodeDetector {
           marked.keepsHomes() ? "shards and clients" : "homes");
       return marked.keepsHomes() ? Optional.empty() : Optional.of(new BusyNode(node, true));
     }
-    // Every round waits for a weak home, however little else it has to do.
     if (marked.keepsHomes()
-        && (isFullFor(node, MOVE_HOMES_AFTER_SECONDS) || loads.isWeak(node))
+        && isFullFor(node, MOVE_HOMES_AFTER_SECONDS)
         && neighboursHaveRoom(metadata, loads, node)) {
       LOG.info("Node {} is {}% busy, and gives up its homes too", node, loads.of(node));
       return Optional.of(new BusyNode(node, false));
@@ -139,17 +183,30 @@ public final class BusyNodeDetector {
    * If one were spared already, another would get the work of both, and hold up every round.
    */
   private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
-    int mostPercent = loads.isWeak(node) ? FULL_PERCENT : loads.median() + USUAL_WITHIN_PERCENT;
-    return metadata.placements().shards().stream()
-        .map(ReplicaPlacement::target)
-        .filter(replicas -> replicas.contains(node))
+    return shardsOf(metadata, node)
         .flatMap(List::stream)
         .filter(other -> other != node)
+        .allMatch(other -> takesWork(metadata, other) && loads.of(other) <= loads.median() + USUAL_WITHIN_PERCENT);
+  }
+
+  /** A neighbour with the work of three does less harm than a weak node, unless it is full. */
+  private boolean eachShardHasRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
+    return shardsOf(metadata, node)
         .allMatch(
-            other ->
-                loads.of(other) <= mostPercent
-                    && !metadata.isSpared(other)
-                    && !metadata.membership().isSlow(other));
+            replicas ->
+                replicas.stream()
+                    .filter(other -> other != node && takesWork(metadata, other))
+                    .anyMatch(other -> loads.of(other) - loads.stolenFrom(other) <= FULL_PERCENT));
+  }
+
+  private static Stream<List<Integer>> shardsOf(ClusterMetadata metadata, int node) {
+    return metadata.placements().shards().stream()
+        .map(ReplicaPlacement::target)
+        .filter(replicas -> replicas.contains(node));
+  }
+
+  private static boolean takesWork(ClusterMetadata metadata, int node) {
+    return !metadata.isSpared(node) && !metadata.membership().isSlow(node);
   }
 
   private static int count(Map<Integer, Integer> seconds, int node, boolean isSo) {

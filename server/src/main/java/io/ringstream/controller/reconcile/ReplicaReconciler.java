@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
+  /** A member of the controller is not replaced for a short spell. */
+  private static final long WEAK_FOR_MILLIS = 15_000;
+
   private final NodeLiveness liveness;
   private final long replaceAfterMillis;
 
@@ -236,6 +239,7 @@ public final class ReplicaReconciler {
             () ->
                 members.stream()
                     .filter(member -> loads.isWeak(member) && loads.isQuiet())
+                    .filter(member -> liveness.stolenFromForMillis(member) >= WEAK_FOR_MILLIS)
                     .findFirst()
                     .flatMap(weak -> placer.replacingMove(weak, fit.get())))
         .map(move -> move.applyTo(members));

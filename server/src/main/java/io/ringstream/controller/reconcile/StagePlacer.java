@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.controller.state.CoreLoads;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -65,7 +66,7 @@ final class StagePlacer {
         || (generation.isOfView() ? !metadata.isSpared(node) : metadata.isReserved(node));
   }
 
-  /** Puts first the suitable nodes that neither run the controller nor are a head already. */
+  /** Puts first the suitable nodes that neither run the controller, nor a head, nor are weak. */
   private static Comparator<Integer> reservedFor(
       ForestGeneration generation, ClusterMetadata metadata, NodeLiveness liveness) {
     if (!metadata.isLarge()) {
@@ -74,7 +75,8 @@ final class StagePlacer {
     Optional<Integer> active = liveness.leaderOf(metadata, ClusterMetadata.CONTROLLER_GROUP);
     return Comparator.<Integer, Boolean>comparing(node -> active.equals(Optional.of(node)))
         .thenComparing(metadata.forests()::isMainHead)
-        .thenComparing(node -> !suits(metadata, generation, node));
+        .thenComparing(node -> !suits(metadata, generation, node))
+        .thenComparing(new CoreLoads(metadata, liveness)::isWeak);
   }
 
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {

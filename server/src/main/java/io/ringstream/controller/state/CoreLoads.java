@@ -2,6 +2,7 @@ package io.ringstream.controller.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.platform.os.CoreLoad.Shares;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ public final class CoreLoads {
   private static final int QUIET_PERCENT = 40;
 
   // A host takes time in pieces of up to 300 ms, for which a whole round then waits.
-  private static final int WEAK_FROM_STOLEN_PERCENT = 15;
+  private static final int WEAK_FROM_STOLEN_PERCENT = 20;
   private static final int WEAK_FROM_MEDIANS = 3;
 
   private static final Shares NOT_UP = new Shares(100, 0);
@@ -31,6 +32,10 @@ public final class CoreLoads {
     this.median = medianOf(Shares::busyPercent);
     this.weakFromPercent =
         Math.max(WEAK_FROM_STOLEN_PERCENT, WEAK_FROM_MEDIANS * medianOf(Shares::stolenPercent));
+  }
+
+  static boolean isStolenFrom(NodeReport report) {
+    return 2 * requireNonNullElse(report.load(), Shares.NONE).stolenPercent() > WEAK_FROM_STOLEN_PERCENT;
   }
 
   /** A node that is not up counts as full. */
@@ -58,7 +63,7 @@ public final class CoreLoads {
 
   /** Whether it is well clear of being weak. */
   public boolean isSteady(int node) {
-    return 3 * stolenFrom(node) <= 2 * weakFromPercent;
+    return 2 * stolenFrom(node) <= weakFromPercent;
   }
 
   private int medianOf(ToIntFunction<Shares> share) {

@@ -74,8 +74,12 @@ public final class NodeLiveness {
   /** The first metadata that this leader has seen with the present placements. */
   private @Nullable ClusterMetadata placedBy;
 
-  /** {@code purgedThrough} is the most that this run of the node has claimed. */
-  private record Heard(NodeReport nodeReport, int purgedThrough, long atMillis) {}
+  /**
+   * @param purgedThrough the most that this run of the node has claimed
+   * @param steadyAtMillis when its host last took little of its time
+   */
+  private record Heard(
+      NodeReport nodeReport, int purgedThrough, long atMillis, long steadyAtMillis) {}
 
   private record SlowLinks(int count, long lastMillis) {}
 
@@ -111,8 +115,16 @@ public final class NodeLiveness {
     if (last != null && last.nodeReport().incarnation() != nodeReport.incarnation()) {
       archives.forget(node);
     }
-    heard.put(node, new Heard(nodeReport, purgedThrough, listeningMillis()));
+    long now = listeningMillis();
+    long steadyAt = last != null && CoreLoads.isStolenFrom(nodeReport) ? last.steadyAtMillis() : now;
+    heard.put(node, new Heard(nodeReport, purgedThrough, now, steadyAt));
     gone.remove(node);
+  }
+
+  /** For how long the host of that virtual machine has been taking much of its time. */
+  public long stolenFromForMillis(int node) {
+    Heard last = heard.get(node);
+    return last == null ? 0 : last.atMillis() - last.steadyAtMillis();
   }
 
   /**
