@@ -15,6 +15,7 @@ import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.loop.AwaitedThreads;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoopWatchdog;
 import io.ringstream.platform.loop.EventLoops;
@@ -137,7 +138,7 @@ public final class Main {
           watchdog,
           Long.MAX_VALUE,
           () -> {
-            awaited.forEach(thread -> thread.execute(ThreadPriorities::stayFirst));
+            AwaitedThreads.putFirst(awaited, loops.main());
             loops.directory().execute(ThreadPriorities::stepBack);
           });
     }

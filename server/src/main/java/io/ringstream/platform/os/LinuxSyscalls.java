@@ -10,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Linux system calls that Java does not offer. Check {@link #isHere} first. */
@@ -19,6 +20,12 @@ public final class LinuxSyscalls {
   private static final int HUGE_PAGES = 14;
   private static final int SCHED_BATCH = 3;
   private static final int RESET_ON_FORK = 0x40000000;
+  private static final int SCHED_DEADLINE = 6;
+  private static final long FLAGS_RESET_ON_FORK_AND_RECLAIM = 0x3;
+  private static final int SCHED_ATTR_BYTES = 48;
+
+  /** The number of sched_setattr(2) by architecture. The C library wraps it only from 2.41 on. */
+  private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
 
   /** Linked at the first call, which never comes on another system. */
   private static final class Libc {
@@ -36,6 +43,11 @@ public final class LinuxSyscalls {
         link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     static final MethodHandle SET_SCHEDULER =
         link("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
+    static final MethodHandle SYSCALL =
+        link(
+            "syscall",
+            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
   }
 
   private LinuxSyscalls() {}
@@ -84,15 +96,39 @@ public final class LinuxSyscalls {
     setPolicy(SCHED_BATCH);
   }
 
+  /**
+   * Gives the calling thread the policy SCHED_DEADLINE, unless the system refuses.
+   *
+   * <pre>
+   * size:4 policy:4 flags:8 niceness:4 priority:4 runtime:8 deadline:8 period:8
+   * </pre>
+   */
+  static void scheduleByDeadline(long budgetNanos, long periodNanos) {
+    Long number = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
+    if (number == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+      attributes.set(JAVA_INT, 4, SCHED_DEADLINE);
+      attributes.set(JAVA_LONG, 8, FLAGS_RESET_ON_FORK_AND_RECLAIM);
+      attributes.set(JAVA_LONG, 24, budgetNanos);
+      attributes.set(JAVA_LONG, 32, periodNanos);
+      attributes.set(JAVA_LONG, 40, periodNanos);
+      call(Libc.SYSCALL, number, 0L, attributes, 0L);
+    }
+  }
+
   private static void setPolicy(int policy) {
     try (Arena arena = Arena.ofConfined()) {
       call(Libc.SET_SCHEDULER, 0, policy, arena.allocate(JAVA_INT));
     }
   }
 
-  static MethodHandle link(String name, FunctionDescriptor signature) {
+  static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
   }
 
   static @Nullable Object call(MethodHandle function, Object... arguments) {

@@ -26,6 +26,10 @@ public final class ThreadPriorities {
   /** A boosted thread gets nine times as much of the core as any other. */
   private static final int PRIORITY_BOOST = -10;
 
+  // A thread that preempts is sure of the budget in each period, and may use the others' too.
+  private static final long DEADLINE_BUDGET_NANOS = 3_000_000;
+  private static final long DEADLINE_PERIOD_NANOS = 20_000_000;
+
   private static final int USUAL_NICENESS = LinuxSyscalls.isHere() ? LinuxSyscalls.niceness() : 0;
 
   private ThreadPriorities() {}
@@ -73,6 +77,20 @@ public final class ThreadPriorities {
   public static void stayFirst() {
     if (SHARE_ONE_CORE) {
       raise(USUAL_NICENESS + PRIORITY_BOOST - LinuxSyscalls.niceness());
+    }
+  }
+
+  /**
+   * Lets the calling thread take the core from any ordinary one at once, or ends that. However
+   * little another thread weighs, Linux would otherwise give it turns of some milliseconds. The
+   * kernel still leaves the others part of each period, so the JVM cannot spin for long on one of
+   * them. It needs {@code CAP_SYS_NICE} and a machine of one core, and does nothing without.
+   */
+  public static void preempt(boolean preempts) {
+    if (preempts) {
+      LinuxSyscalls.scheduleByDeadline(DEADLINE_BUDGET_NANOS, DEADLINE_PERIOD_NANOS);
+    } else {
+      LinuxSyscalls.keepPrivilegeToItself();
     }
   }
 
