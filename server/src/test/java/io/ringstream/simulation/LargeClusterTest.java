@@ -197,6 +197,29 @@ class LargeClusterTest {
     assertThatNodesAreReserved();
   }
 
+  @Test
+  void aShortSpellOfStolenTimeMovesAWorkersHomesAndShardButNoMemberOfTheController()
+      throws IOException {
+    ClusterMetadata before = metadata();
+    int worker = homes().get(NODES - 4);
+    List<Host> weak =
+        List.of(fleet.hosts().get(worker), fleet.hosts().get(before.forests().serving().head()));
+
+    weak.forEach(Host::beStolenFrom);
+    sendFor(10 * SECOND);
+    assertThat(metadata().forests().serving().ring().homes().wanted())
+        .allMatch(pair -> pair.stream().noneMatch(host -> host.node() == worker));
+    assertThat(status().shards()).noneMatch(shard -> shard.leader() == worker);
+
+    weak.forEach(Host::speedUp);
+    world.runFor(20 * SECOND);
+    assertThat(fleet.hosts().get(worker).node().isSpared()).isFalse();
+    assertThat(metadata().placements().control().members())
+        .isEqualTo(before.placements().control().members());
+    assertThat(metadata().forests().serving().ringEpoch())
+        .isEqualTo(before.forests().serving().ringEpoch());
+  }
+
   private List<Integer> homes() throws IOException {
     return metadata().forests().serving().ring().homes().nodesByPartition();
   }

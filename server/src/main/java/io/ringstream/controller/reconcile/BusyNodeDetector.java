@@ -148,7 +148,8 @@ public final class BusyNodeDetector {
   private Optional<BusyNode> review(ClusterMetadata metadata, BusyNode marked, CoreLoads loads) {
     int node = marked.node();
     if (!full.contains(node)) {
-      if (count(idleSeconds, node, liveness.isUp(node) && loads.isSteady(node)) < STEADY_FOR_SECONDS) {
+      if (count(idleSeconds, node, liveness.isUp(node) && loads.isSteady(node))
+          < STEADY_FOR_SECONDS) {
         return Optional.of(marked);
       }
       idleSeconds.remove(node);
@@ -186,7 +187,10 @@ public final class BusyNodeDetector {
     return shardsOf(metadata, node)
         .flatMap(List::stream)
         .filter(other -> other != node)
-        .allMatch(other -> takesWork(metadata, other) && loads.of(other) <= loads.median() + USUAL_WITHIN_PERCENT);
+        .allMatch(
+            other ->
+                takesWork(metadata, other)
+                    && loads.of(other) <= loads.median() + USUAL_WITHIN_PERCENT);
   }
 
   /** A neighbour with the work of three does less harm than a weak node, unless it is full. */

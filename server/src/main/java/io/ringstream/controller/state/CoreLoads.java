@@ -35,7 +35,8 @@ public final class CoreLoads {
   }
 
   static boolean isStolenFrom(NodeReport report) {
-    return 2 * requireNonNullElse(report.load(), Shares.NONE).stolenPercent() > WEAK_FROM_STOLEN_PERCENT;
+    return 2 * requireNonNullElse(report.load(), Shares.NONE).stolenPercent()
+        > WEAK_FROM_STOLEN_PERCENT;
   }
 
   /** A node that is not up counts as full. */

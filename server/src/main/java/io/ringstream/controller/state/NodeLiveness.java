@@ -116,7 +116,8 @@ public final class NodeLiveness {
       archives.forget(node);
     }
     long now = listeningMillis();
-    long steadyAt = last != null && CoreLoads.isStolenFrom(nodeReport) ? last.steadyAtMillis() : now;
+    long steadyAt =
+        last != null && CoreLoads.isStolenFrom(nodeReport) ? last.steadyAtMillis() : now;
     heard.put(node, new Heard(nodeReport, purgedThrough, now, steadyAt));
     gone.remove(node);
   }

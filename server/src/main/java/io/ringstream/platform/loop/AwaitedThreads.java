@@ -46,7 +46,8 @@ public final class AwaitedThreads {
     var awaited =
         new AwaitedThreads(
             checker.nowMillis(),
-            preempts -> threads.forEach(it -> it.execute(() -> ThreadPriorities.preempt(preempts))));
+            preempts ->
+                threads.forEach(it -> it.execute(() -> ThreadPriorities.preempt(preempts))));
     checker.afterEvery(
         CHECK_EVERY_MILLIS,
         () ->

@@ -1,6 +1,7 @@
 package io.ringstream.controller.reconcile;
 
 import static io.ringstream.controller.reconcile.BusyNodeDetector.SPARE_AFTER_SECONDS;
+import static io.ringstream.controller.reconcile.BusyNodeDetector.STEADY_FOR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
@@ -68,11 +69,48 @@ class BusyNodeDetectorTest {
     assertThat(after(600, node -> node == 20 ? 60 : 50)).containsExactly(new BusyNode(20, true));
   }
 
+  @Test
+  void weakNodesShedAllAtOnceAndGetItBackSoonAfterTheirHostsLetGo() {
+    assertThat(after(1, _ -> 50, node -> node == 20 ? 30 : node == 21 ? 40 : 2))
+        .containsExactly(new BusyNode(21, false), new BusyNode(20, false));
+
+    assertThat(after(STEADY_FOR_SECONDS - 1, _ -> 50, node -> node == 20 ? 15 : 2)).hasSize(2);
+    assertThat(after(60, _ -> 50, node -> node == 20 ? 15 : 2))
+        .containsExactly(new BusyNode(20, false));
+  }
+
+  @Test
+  void eachShardKeepsAReplicaThatIsNotSpared() {
+    assertThat(after(60, _ -> 50, node -> node >= 20 && node <= 22 ? 20 + node : 2))
+        .containsExactly(new BusyNode(22, false), new BusyNode(21, false));
+  }
+
+  @Test
+  void aWeakNodeKeepsItsWorkIfOnlyFullOnesCouldTakeIt() {
+    assertThat(after(1, node -> node > 20 ? 85 : 70, node -> node == 20 ? 40 : 2)).isEmpty();
+  }
+
+  @Test
+  void theWeakestQuarterIsSparedAtMost() {
+    assertThat(after(60, _ -> 50, node -> node % 3 == 0 ? 20 + node : 2))
+        .hasSize(NODES / 4)
+        .contains(new BusyNode(36, false));
+  }
+
+  @Test
+  void nobodyIsWeakWhenAllLoseMuch() {
+    assertThat(after(60, _ -> 50, node -> node == 20 ? 40 : 25)).isEmpty();
+  }
+
   private List<BusyNode> after(int seconds, IntUnaryOperator percent) {
+    return after(seconds, percent, _ -> 0);
+  }
+
+  private List<BusyNode> after(int seconds, IntUnaryOperator busy, IntUnaryOperator stolen) {
     for (int second = 0; second < seconds; second++) {
       nowMillis += 1_000;
       for (int node = 0; node < NODES; node++) {
-        liveness.heard(node, report(percent.applyAsInt(node)));
+        liveness.heard(node, report(busy.applyAsInt(node), stolen.applyAsInt(node)));
       }
       metadata = metadata.withBusy(detector.judge(metadata));
     }
@@ -80,6 +118,10 @@ class BusyNodeDetectorTest {
   }
 
   static NodeReport report(int busyPercent) {
+    return report(busyPercent, 0);
+  }
+
+  private static NodeReport report(int busyPercent, int stolenPercent) {
     var disk = new NodeReport.Disk(0, false);
     return new NodeReport(
         1,
@@ -91,6 +133,6 @@ class BusyNodeDetectorTest {
         List.of(),
         List.of(),
         Status.Delays.NONE,
-        new CoreLoad.Shares(busyPercent, 0));
+        new CoreLoad.Shares(busyPercent, stolenPercent));
   }
 }
