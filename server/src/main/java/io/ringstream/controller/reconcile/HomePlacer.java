@@ -46,8 +46,12 @@ final class HomePlacer {
    */
   static final long SLOW_PATIENCE_MILLIS = 8_000;
 
-  /** Nothing waits for a home that only has to leave, so its head gets longer to replace it. */
-  private static final long LEAVING_PATIENCE_MILLIS = 30_000;
+  /**
+   * Nothing waits for a home that only has to leave, so its head gets longer to replace it. So it
+   * does for a slow one in a large cluster, whose replay stops all answers for about ten seconds,
+   * and whose new standbys are whole only when two eras have retired.
+   */
+  static final long LEAVING_PATIENCE_MILLIS = 30_000;
 
   /**
    * A node that held up rounds is avoided for this long, and each further time for four times as
@@ -191,7 +195,7 @@ final class HomePlacer {
       if (unfit == null) {
         unfitSinceMillis.remove(key);
       } else if (clock.getAsLong() - unfitSinceMillis.computeIfAbsent(key, _ -> clock.getAsLong())
-          >= patienceMillis(generation, partition, unfit, replayIsShort)) {
+          >= patienceMillis(metadata, generation, partition, unfit, replayIsShort)) {
         return Optional.of(unfit.why);
       } else {
         waits = true;
@@ -215,7 +219,11 @@ final class HomePlacer {
 
   /** How long an unfit home may stay, for its head to replace it or for a short replay. */
   private long patienceMillis(
-      ForestGeneration generation, int partition, Fitness unfit, boolean replayIsShort) {
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      int partition,
+      Fitness unfit,
+      boolean replayIsShort) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
     HomeLineup lineup = homes.lineup();
     if (lineup == null) {
@@ -230,7 +238,7 @@ final class HomePlacer {
     boolean works =
         unfit.compareTo(Fitness.SLOW) <= 0
             && !SlowNodeDetector.isChoked(liveness, homes.node(partition));
-    if (unfit == Fitness.LEAVING) {
+    if (unfit == Fitness.LEAVING || (works && metadata.isLarge())) {
       return LEAVING_PATIENCE_MILLIS;
     }
     return hasSuccessor || works ? SLOW_PATIENCE_MILLIS : 0;

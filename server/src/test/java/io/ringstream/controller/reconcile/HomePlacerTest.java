@@ -166,6 +166,19 @@ class HomePlacerTest {
     assertThat(steer()).containsExactly(List.of(0, 1), List.of(1, 2), List.of(2, 0));
   }
 
+  @Test
+  void aLargeClusterWaitsLongerForTheHeadToReplaceASlowHome() {
+    giveStandbys();
+    metadata = TestMetadata.laidOut(ClusterMetadata.LARGE_FROM_WORKERS, 0);
+    placer.heldUp(0);
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
+
+    pass(HomePlacer.LEAVING_PATIENCE_MILLIS - 1, 0, 1, 2);
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
+    pass(1, 0, 1, 2);
+    assertThat(placer.whyMove(metadata, generation, false)).contains("a home is slow");
+  }
+
   private void giveStandbys() {
     metadata = metadata.withFeatureLevel(FeatureLevels.THIRD);
     place();
