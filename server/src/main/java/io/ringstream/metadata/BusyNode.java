@@ -5,7 +5,6 @@ package io.ringstream.metadata;
  * taken away by its host. Nothing is wrong with it, and it is {@linkplain ClusterMetadata#isSpared
  * spared} until it has idle time.
  *
- * @param keepsHomes a partition lacks a standby for a while after a move, so a full node's homes
- *     leave only if the rest was not enough
+ * @param keepsHomes moving homes costs a replay, so they leave only if the rest was not enough
  */
 public record BusyNode(int node, boolean keepsHomes) {}

@@ -198,7 +198,7 @@ class LargeClusterTest {
   }
 
   @Test
-  void aShortSpellOfStolenTimeMovesAWorkersHomesAndShardButNoMemberOfTheController()
+  void aShortSpellOfStolenTimeMovesAWorkersShardButNoMemberOfTheController()
       throws IOException {
     ClusterMetadata before = metadata();
     int worker = homes().get(NODES - 4);
@@ -206,9 +206,7 @@ class LargeClusterTest {
         List.of(fleet.hosts().get(worker), fleet.hosts().get(before.forests().serving().head()));
 
     weak.forEach(Host::beStolenFrom);
-    sendFor(10 * SECOND);
-    assertThat(metadata().forests().serving().ring().homes().wanted())
-        .allMatch(pair -> pair.stream().noneMatch(host -> host.node() == worker));
+    world.runFor(8 * SECOND);
     assertThat(status().shards()).noneMatch(shard -> shard.leader() == worker);
 
     weak.forEach(Host::speedUp);

@@ -20,13 +20,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which nodes of a large cluster the metadata lists as {@linkplain BusyNode busy}.
- *
- * <p>A <i>full</i> node sheds its work in two steps, and takes it back in the same two. Each step
- * back needs so much idle time that the work will fit. A {@linkplain CoreLoads#isWeak weak} one
- * sheds all at once, since every round would wait for it however little it had to do, and takes it
- * back soon after its host has let go. A new leader treats the marks that it finds like those of
- * weak nodes. See journal/slowest-rounds.md.
+ * Decides which nodes of a large cluster the metadata lists as {@linkplain BusyNode busy}. A node
+ * sheds its work in two steps. A <i>full</i> one takes it back in the same two, and each needs so
+ * much idle time that the work will fit. A {@linkplain CoreLoads#isWeak weak} one takes the first
+ * step at once, and gets its work back when its host has let go. A new leader treats the marks that
+ * it finds like those of weak nodes. See journal/slowest-rounds.md.
  */
 public final class BusyNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(BusyNodeDetector.class);
@@ -103,7 +101,7 @@ public final class BusyNodeDetector {
         .forEach(marked -> review(metadata, marked, loads).ifPresent(busy::add));
     markWeak(metadata, workers, loads, busy);
     if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_FULL) {
-      ClusterMetadata next = metadata.withBusy(List.copyOf(busy));
+      ClusterMetadata next = metadata.withBusy(busy);
       workers.stream()
           .filter(node -> isFullFor(node, SPARE_AFTER_SECONDS))
           .filter(node -> !next.isSpared(node) && neighboursHaveRoom(next, loads, node))
@@ -119,16 +117,14 @@ public final class BusyNodeDetector {
       ClusterMetadata metadata, List<Integer> workers, CoreLoads loads, List<BusyNode> busy) {
     Comparator<Integer> weakestFirst = Comparator.comparingInt(node -> -loads.stolenFrom(node));
     for (int node : workers.stream().filter(loads::isWeak).sorted(weakestFirst).toList()) {
-      ClusterMetadata next = metadata.withBusy(List.copyOf(busy));
-      boolean isWithinLimit =
-          next.isSpared(node)
-              || busy.size() < metadata.membership().workers().size() / WORKERS_PER_WEAK;
-      if (isWithinLimit && !next.isSparedHomes(node) && eachShardHasRoom(next, loads, node)) {
+      ClusterMetadata next = metadata.withBusy(busy);
+      if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_WEAK
+          && !next.isSpared(node)
+          && eachShardHasRoom(next, loads, node)) {
         LOG.info(
-            "Node {} loses {}% of its time to its host, and hands over its shards, homes and clients",
+            "Node {} loses {}% of its time to its host, and hands over its shards and clients",
             node, loads.stolenFrom(node));
-        busy.removeIf(marked -> marked.node() == node);
-        busy.add(new BusyNode(node, false));
+        busy.add(new BusyNode(node, true));
         idleSeconds.remove(node);
       }
     }
@@ -147,27 +143,22 @@ public final class BusyNodeDetector {
   /** The node's mark from now on, if it keeps one. */
   private Optional<BusyNode> review(ClusterMetadata metadata, BusyNode marked, CoreLoads loads) {
     int node = marked.node();
-    if (!full.contains(node)) {
-      if (count(idleSeconds, node, liveness.isUp(node) && loads.isSteady(node))
-          < STEADY_FOR_SECONDS) {
-        return Optional.of(marked);
-      }
-      idleSeconds.remove(node);
-      LOG.info("Node {} loses little time to its host, and gets work again", node);
-      return Optional.empty();
-    }
+    boolean wasFull = full.contains(node);
     int fitsPercent = marked.keepsHomes() ? FITS_THE_REST_PERCENT : FITS_HOMES_PERCENT;
-    boolean hasRoom = loads.of(node) <= fitsPercent && loads.isSteady(node);
-    if (count(idleSeconds, node, hasRoom) >= RETURN_AFTER_SECONDS) {
+    boolean hasRoom =
+        liveness.isUp(node) && loads.isSteady(node) && (!wasFull || loads.of(node) <= fitsPercent);
+    int seconds = !wasFull && marked.keepsHomes() ? STEADY_FOR_SECONDS : RETURN_AFTER_SECONDS;
+    if (count(idleSeconds, node, hasRoom) >= seconds) {
       idleSeconds.remove(node);
       LOG.info(
-          "Node {} has idle time, and gets its {} back",
+          "Node {} has time again, and gets its {} back",
           node,
           marked.keepsHomes() ? "shards and clients" : "homes");
       return marked.keepsHomes() ? Optional.empty() : Optional.of(new BusyNode(node, true));
     }
+    // Every round waits for a weak home, however little else it has to do.
     if (marked.keepsHomes()
-        && isFullFor(node, MOVE_HOMES_AFTER_SECONDS)
+        && (isFullFor(node, MOVE_HOMES_AFTER_SECONDS) || loads.hasLongBeenWeak(node))
         && neighboursHaveRoom(metadata, loads, node)) {
       LOG.info("Node {} is {}% busy, and gives up its homes too", node, loads.of(node));
       return Optional.of(new BusyNode(node, false));
@@ -184,23 +175,21 @@ public final class BusyNodeDetector {
    * If one were spared already, another would get the work of both, and hold up every round.
    */
   private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
+    int mostPercent = loads.isWeak(node) ? FULL_PERCENT : loads.median() + USUAL_WITHIN_PERCENT;
     return shardsOf(metadata, node)
         .flatMap(List::stream)
         .filter(other -> other != node)
-        .allMatch(
-            other ->
-                takesWork(metadata, other)
-                    && loads.of(other) <= loads.median() + USUAL_WITHIN_PERCENT);
+        .allMatch(other -> takesWork(metadata, other) && loads.of(other) <= mostPercent);
   }
 
-  /** A neighbour with the work of three does less harm than a weak node, unless it is full. */
+  /** A neighbour that leads three shards does less harm than a weak node, unless it is full. */
   private boolean eachShardHasRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
     return shardsOf(metadata, node)
+        .map(all -> all.stream().filter(it -> it != node && takesWork(metadata, it)).toList())
         .allMatch(
-            replicas ->
-                replicas.stream()
-                    .filter(other -> other != node && takesWork(metadata, other))
-                    .anyMatch(other -> loads.of(other) - loads.stolenFrom(other) <= FULL_PERCENT));
+            others ->
+                !others.isEmpty()
+                    && others.stream().allMatch(it -> loads.of(it) - loads.stolenFrom(it) <= FULL_PERCENT));
   }
 
   private static Stream<List<Integer>> shardsOf(ClusterMetadata metadata, int node) {

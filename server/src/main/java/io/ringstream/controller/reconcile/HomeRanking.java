@@ -73,20 +73,9 @@ final class HomeRanking {
     return partitions().mapToObj(partition -> pair(partition, List.of())).toList();
   }
 
-  /** Those pairs, with others only in place of the hosts that are unfit, busy or missing. */
+  /** Those pairs, with others only in place of the hosts that are unfit or missing. */
   List<List<Host>> repaired(List<List<Host>> pairs) {
-    return partitions()
-        .mapToObj(partition -> pair(partition, withoutBusy(partition, pairs.get(partition))))
-        .toList();
-  }
-
-  /** A busy node stays only if no other replica would do better. */
-  private List<Host> withoutBusy(int partition, List<Host> pair) {
-    return ranked.get(partition).getFirst().isSpared()
-        ? pair
-        : pair.stream()
-            .filter(it -> metadata.isReserved(it.node()) || !metadata.isSparedHomes(it.node()))
-            .toList();
+    return partitions().mapToObj(partition -> pair(partition, pairs.get(partition))).toList();
   }
 
   /** Empty if no running replica would do better than that host. */

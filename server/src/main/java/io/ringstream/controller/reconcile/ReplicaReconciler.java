@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
-  /** A member of the controller is not replaced for a short spell. */
-  private static final long WEAK_FOR_MILLIS = 15_000;
-
   private final NodeLiveness liveness;
   private final long replaceAfterMillis;
 
@@ -238,8 +235,7 @@ public final class ReplicaReconciler {
         .or(
             () ->
                 members.stream()
-                    .filter(member -> loads.isWeak(member) && loads.isQuiet())
-                    .filter(member -> liveness.stolenFromForMillis(member) >= WEAK_FOR_MILLIS)
+                    .filter(member -> loads.hasLongBeenWeak(member) && loads.isQuiet())
                     .findFirst()
                     .flatMap(weak -> placer.replacingMove(weak, fit.get())))
         .map(move -> move.applyTo(members));

@@ -16,14 +16,17 @@ public final class CoreLoads {
   // A host takes time in pieces of up to 300 ms, for which a whole round then waits.
   private static final int WEAK_FROM_STOLEN_PERCENT = 20;
   private static final int WEAK_FROM_MEDIANS = 3;
+  private static final long LONG_WEAK_MILLIS = 15_000;
 
   private static final Shares NOT_UP = new Shares(100, 0);
 
+  private final NodeLiveness liveness;
   private final Map<Integer, Shares> byNode = new HashMap<>();
   private final int median;
   private final int weakFromPercent;
 
   public CoreLoads(ClusterMetadata metadata, NodeLiveness liveness) {
+    this.liveness = liveness;
     for (int node : metadata.membership().workers()) {
       liveness
           .nodeReport(node)
@@ -60,6 +63,11 @@ public final class CoreLoads {
   /** Whether the host of that virtual machine takes far more of its time than the others' do. */
   public boolean isWeak(int node) {
     return stolenFrom(node) >= weakFromPercent;
+  }
+
+  /** Work that is costly to move does not leave a node for a short spell. */
+  public boolean hasLongBeenWeak(int node) {
+    return isWeak(node) && liveness.stolenFromForMillis(node) >= LONG_WEAK_MILLIS;
   }
 
   /** Whether it is well clear of being weak. */

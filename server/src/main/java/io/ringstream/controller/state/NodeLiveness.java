@@ -123,7 +123,7 @@ public final class NodeLiveness {
   }
 
   /** For how long the host of that virtual machine has been taking much of its time. */
-  public long stolenFromForMillis(int node) {
+  long stolenFromForMillis(int node) {
     Heard last = heard.get(node);
     return last == null ? 0 : last.atMillis() - last.steadyAtMillis();
   }

@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import static io.ringstream.controller.reconcile.BusyNodeDetector.RETURN_AFTER_SECONDS;
 import static io.ringstream.controller.reconcile.BusyNodeDetector.SPARE_AFTER_SECONDS;
 import static io.ringstream.controller.reconcile.BusyNodeDetector.STEADY_FOR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,19 +71,28 @@ class BusyNodeDetectorTest {
   }
 
   @Test
-  void weakNodesShedAllAtOnceAndGetItBackSoonAfterTheirHostsLetGo() {
+  void weakNodesShedTheirShardsAtOnceAndGetThemBackSoonAfterTheirHostsLetGo() {
     assertThat(after(1, _ -> 50, node -> node == 20 ? 30 : node == 21 ? 40 : 2))
-        .containsExactly(new BusyNode(21, false), new BusyNode(20, false));
+        .containsExactly(new BusyNode(21, true), new BusyNode(20, true));
 
     assertThat(after(STEADY_FOR_SECONDS - 1, _ -> 50, node -> node == 20 ? 15 : 2)).hasSize(2);
     assertThat(after(60, _ -> 50, node -> node == 20 ? 15 : 2))
-        .containsExactly(new BusyNode(20, false));
+        .containsExactly(new BusyNode(20, true));
   }
 
   @Test
-  void eachShardKeepsAReplicaThatIsNotSpared() {
+  void homesLeaveANodeThatStaysWeakAndReturnLater() {
+    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2)).containsExactly(new BusyNode(20, true));
+    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2)).containsExactly(new BusyNode(20, false));
+
+    assertThat(after(RETURN_AFTER_SECONDS - 1, _ -> 50)).containsExactly(new BusyNode(20, false));
+    assertThat(after(1 + STEADY_FOR_SECONDS, _ -> 50)).isEmpty();
+  }
+
+  @Test
+  void eachShardKeepsAReplicaThatIsNotSparedAndNoNodeGetsTheHomesOfTwo() {
     assertThat(after(60, _ -> 50, node -> node >= 20 && node <= 22 ? 20 + node : 2))
-        .containsExactly(new BusyNode(22, false), new BusyNode(21, false));
+        .containsExactly(new BusyNode(22, true), new BusyNode(21, true));
   }
 
   @Test
@@ -92,9 +102,9 @@ class BusyNodeDetectorTest {
 
   @Test
   void theWeakestQuarterIsSparedAtMost() {
-    assertThat(after(60, _ -> 50, node -> node % 3 == 0 ? 20 + node : 2))
+    assertThat(after(5, _ -> 50, node -> node % 3 == 0 ? 20 + node : 2))
         .hasSize(NODES / 4)
-        .contains(new BusyNode(36, false));
+        .contains(new BusyNode(36, true));
   }
 
   @Test
