@@ -198,8 +198,7 @@ class LargeClusterTest {
   }
 
   @Test
-  void aShortSpellOfStolenTimeMovesAWorkersShardButNoMemberOfTheController()
-      throws IOException {
+  void aShortSpellOfStolenTimeMovesAWorkersShardButNoMemberOfTheController() throws IOException {
     ClusterMetadata before = metadata();
     int worker = homes().get(NODES - 4);
     List<Host> weak =

@@ -65,6 +65,9 @@ final class NodeJvm {
     command.addAll(TUNING);
     command.addAll(
         (pinned ? new CoreBudget(1) : config.cores()).jvmOptions(config.members().size()));
+    if (config.members().size() >= CoreBudget.MIN_MEMBERS_FOR_SHORT_WAITS) {
+      command.add(config.budget().youngOptionForG1());
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
     }

@@ -189,7 +189,8 @@ public final class BusyNodeDetector {
         .allMatch(
             others ->
                 !others.isEmpty()
-                    && others.stream().allMatch(it -> loads.of(it) - loads.stolenFrom(it) <= FULL_PERCENT));
+                    && others.stream()
+                        .allMatch(it -> loads.of(it) - loads.stolenFrom(it) <= FULL_PERCENT));
   }
 
   private static Stream<List<Integer>> shardsOf(ClusterMetadata metadata, int node) {

@@ -162,6 +162,14 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "--sun-misc-unsafe-memory-access=allow");
   }
 
+  /**
+   * Overrides {@link #jvmOptions} for G1. It keeps large arrays beside the young generation, and
+   * stops for a full collection if they leave it no room. See journal/slowest-rounds.md.
+   */
+  public String youngOptionForG1() {
+    return "-Xmn" + heapBytes / 4;
+  }
+
   private long ingestHeapBytes() {
     return heapBytes - QUERY_HEAP_BYTES;
   }

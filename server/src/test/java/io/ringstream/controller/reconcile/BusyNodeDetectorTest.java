@@ -82,8 +82,10 @@ class BusyNodeDetectorTest {
 
   @Test
   void homesLeaveANodeThatStaysWeakAndReturnLater() {
-    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2)).containsExactly(new BusyNode(20, true));
-    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2)).containsExactly(new BusyNode(20, false));
+    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2))
+        .containsExactly(new BusyNode(20, true));
+    assertThat(after(10, _ -> 50, node -> node == 20 ? 30 : 2))
+        .containsExactly(new BusyNode(20, false));
 
     assertThat(after(RETURN_AFTER_SECONDS - 1, _ -> 50)).containsExactly(new BusyNode(20, false));
     assertThat(after(1 + STEADY_FOR_SECONDS, _ -> 50)).isEmpty();
