@@ -149,7 +149,20 @@ class LargeClusterTest {
       port.serve(PassHeartbeat.class, _ -> new CompletableFuture<>());
     }
 
-    assertThat(sendFor(SECOND).getLast()).isBetween(150L, 300L);
+    var askedDirectly = new HashSet<Integer>();
+    fleet
+        .network()
+        .listen(
+            (from, _, request) -> {
+              if (request instanceof ReportShardProgress) {
+                askedDirectly.add(from);
+              }
+            });
+
+    assertThat(sendFor(SECOND).getLast()).isLessThanOrEqualTo(300L);
+    assertThat(askedDirectly)
+        .as("the leaders whose reports met a gatherer that hangs")
+        .containsAll(status().shards().stream().map(Status.Shard::leader).toList());
     assertThat(sendFor(3 * SECOND).getLast()).isLessThan(150);
     assertThat(status().whole()).isTrue();
     assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(ringEpoch);
