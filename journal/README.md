@@ -156,6 +156,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [The measurements of version 0.2](performance-0.2.md) | Yes | Before and after |
 | [One shard of full size](full-size.md) | Yes | Measured |
 | [Messages at 16, 64 and 256 nodes](many-nodes.md) | Yes | Measured |
+| [At 256 and 1,000 nodes, the controller breaks first](how-far-it-scales.md) | Yes | Simulated |
 | [The measurements of version 0.3](performance-0.3.md) | Yes | Before and after |
 | [How far the operations guide has been followed](trying-the-guide.md) | History | Tests |
 | [Seeded faults on the real Ratis](random-raft-faults.md) | Yes | Tests |

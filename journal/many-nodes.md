@@ -1,7 +1,7 @@
 # Messages at 16, 64 and 256 nodes
 
 - **Decision:** none yet. At 256 nodes, messages alone would fill the controller's core, and a save waits 2.5 to 3.5 times as long as at 64. **So 256 nodes of one core should be expected to answer more slowly than 64.**
-- **Stands:** yes. None of the changes at the end is built.
+- **Stands:** for its version. [Gatherers](gatherers.md) have since relieved the controller, and there is [a newer count](how-far-it-scales.md).
 - **Evidence:** counted in the simulation, in one run of each size. CPU figures are projections.
 - **Repeat it:** run `bin/simulate 1 1` to build, and then the command below. With 256 nodes it takes six minutes and 14 GB.
 
