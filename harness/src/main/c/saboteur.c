@@ -6,10 +6,10 @@
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
- *  - While a file named "hold-reads" exists, and "../stop-at" does not, every read of the stored
- *    links waits.
+ *  - While a file named "hold-reads" exists, every read of the stored links waits.
  *  - While a file named "HUNG_WRITES", "HUNG_RENAMES", "HUNG_READS" or "FAILING_READS" exists,
- *    that happens to all of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait, and
+ *    that happens to all of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait,
+ *    with "HUNG_STAGE_FILES" the writes of a sealed stage's files, and
  *    with "BLOCKED_LOG" the writes to standard error. These need SABOTEUR_SICKNESS to be set.
  *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
@@ -112,8 +112,7 @@ static int read_fails(int fd) {
 }
 
 static int holds_reads(void) {
-  struct stat link;
-  return node >= 0 && access("hold-reads", F_OK) == 0 && lstat("../stop-at", &link) != 0;
+  return node >= 0 && access("hold-reads", F_OK) == 0;
 }
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
@@ -129,6 +128,7 @@ static void note_write(int fd, off_t offset, size_t length) {
   if (fd == STDERR_FILENO) wait_while("BLOCKED_LOG", "*", fd);
   if (node < 0 || fd <= STDERR_FILENO || fstat(fd, &file) || !S_ISREG(file.st_mode)) return;
   wait_while("HUNG_WRITES", DATA_FILES, fd);
+  wait_while("HUNG_STAGE_FILES", "*/stages/*.export/*", fd);
   stop_if_wanted("write", fd);
   if (offset < 0) offset = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
   NOTE("W %lu %ld %ld %zu\n", file.st_ino, file.st_size, offset, length);

@@ -8,6 +8,7 @@ import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.http.Await;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
 import java.nio.file.Files;
@@ -116,19 +117,28 @@ class ForestDurabilityIT {
 
   /**
    * The builder dies before it has written its era out, and with it the head, from whose log
-   * another node could take over. So all of that era is fed again.
+   * another node could take over. So all of that era is fed again. No host can write that era
+   * meanwhile, so it does not matter which nodes have those roles by then.
    */
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(5))) {
-      Status.Generation before = drill.serving();
-      int head = before.head();
-      drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
-      drill.nodes.pauseNextAt("write *.export.tmp");
-      int builder = drill.nodes.awaitPaused(WHOLE_ERA);
+    try (var drill = Drill.underLoad(clusters, Sickness.possibleIn(ClusterSpec.ofNodes(5)))) {
+      List<Integer> all = drill.nodes.all();
+      long generation = drill.serving().id();
+      all.forEach(node -> drill.nodes.sicken(node, Sickness.HUNG_STAGE_FILES));
+      Await.until(
+          "a sealed stage whose files cannot be written",
+          WHOLE_ERA,
+          () -> all.stream().anyMatch(node -> isWritingAStage(drill.nodes.data(node))),
+          isWriting -> isWriting);
+      all.forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
 
+      Status.Generation before = Ring.serving(drill.awaitStatus("the ring's nodes", _ -> true));
+      int head = before.head();
+      int builder = before.stages().getFirst().host();
       List<Integer> lost = Stream.of(head, builder).distinct().toList();
-      lost.forEach(drill.nodes::kill);
+      drill.nodes.killAtOnce(lost);
+      all.forEach(node -> drill.nodes.cure(node, Sickness.HUNG_STAGE_FILES));
       drill.awaitStatus(
           "a replay", lost, status -> Ring.serving(status).layout() > before.layout());
       int asked = drill.anyBut(lost);
@@ -139,17 +149,22 @@ class ForestDurabilityIT {
                   .as("an answer before the replay")
                   .isFalse());
 
-      drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
+      all.forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
       if (head != builder) {
         drill.nodes.restart(head);
       }
       drill.awaitServiceWithout(builder);
       drill.recorder.audit(Freshness.FRESH);
       drill.bringBack(builder);
-      assertThat(drill.serving().id()).isEqualTo(before.id());
+      assertThat(drill.serving().id()).isEqualTo(generation);
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
       drill.finish();
     }
+  }
+
+  private static boolean isWritingAStage(Path data) {
+    return Folders.files(data.resolve("stages")).keySet().stream()
+        .anyMatch(file -> file.toString().matches(".*\\.export/.*\\.tmp"));
   }
 
   private static void hide(Drill drill, List<Integer> holders, Duration time) {

@@ -173,7 +173,6 @@ final class Nodes {
     note("the syncs of node " + node + (slow ? " are slow" : " are quick again"));
   }
 
-  /** Reads go on while a {@link #pauseNextAt} is pending, so the hold can begin with the pause. */
   void holdReadsOfLinks(int node, boolean hold) {
     Path flag = folder(node).resolve("hold-reads");
     Io.run(hold ? () -> Files.createFile(flag) : () -> Files.delete(flag));
@@ -209,14 +208,9 @@ final class Nodes {
 
   /** Returns the node that has reached the call given to {@link #pauseNextAt}. */
   int awaitPaused() {
-    return awaitPaused(Await.LIMIT);
-  }
-
-  int awaitPaused(Duration limit) {
     int node =
         Await.until(
                 "a node to reach the call",
-                limit,
                 () -> all().stream().filter(it -> Files.isSymbolicLink(stopMark(it))).findAny(),
                 Optional::isPresent)
             .orElseThrow();

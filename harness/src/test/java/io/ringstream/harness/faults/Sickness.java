@@ -10,6 +10,7 @@ enum Sickness {
   HUNG_READS,
   FAILING_READS,
   HUNG_CONTROLLER_LOG,
+  HUNG_STAGE_FILES,
   BLOCKED_LOG;
 
   /** Other tests do not pay for a look at these files before each read and write. */
