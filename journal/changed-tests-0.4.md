@@ -78,6 +78,9 @@ Three tests had waited for a replay, which [a takeover](taking-over-the-ring.md)
 | `BadNetworkIT.aCutOnAVerySlowNetwork…` | A build and its copying took about 80 s over lines of 170 ms. Replies stayed short, since none came within 25 ms of the quickest. | None. Two rules that went by the quickest reply did not help, probably because that comes from the node itself. With the earlier code the build took 46 s. So only a large cluster now keeps its replies short. |
 | `FreshReadIT` | A file was renamed between its listing and the reading of its time. | It takes the time from the listing. |
 
+That test of a long replay had three races. It read the head long before the kill. It took the first node that wrote an era's file for the builder, though homes write such files too. And if the kill came 0.8 s after that node's pause, another host could write the era.
+Now the stage's files hang on all nodes, and one status just before the kill names both victims. Its limits and assertions are the same. Two tries to mend the shared shard failed: a shard cannot begin a new epoch while reads of its links are held, even if only the feed's are.
+
 `PairTableIT` failed once for [a fault in the product](bugs/a-fold-never-begins-after-an-early-checkpoint.md). It has since gained one more cut before its faults, which must drop links and be purged. No limit, fault or assertion was changed.
 
 ## The simulation's clients and settings
