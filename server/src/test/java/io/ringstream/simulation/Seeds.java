@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class Seeds {
   private static final int ENOUGH_FOR_EVERY_EVENT = 500;
   private static final int ENOUGH_FOR_VIEWS = 50;
-  private static final int ENOUGH_SWITCHES = 100;
+  private static final int ENOUGH_SWITCHES = 200;
 
   private final LongFunction<EventCounts> simulation;
   private final EventCounts histogram = new EventCounts();
@@ -75,16 +75,19 @@ final class Seeds {
     }
     boolean passesTooMany = seeds.passesTooManyWatches();
     if (passesTooMany) {
-      System.out.println("Over a tenth of the switches did not wait for a watch on groups.");
+      System.out.println("Over a fortieth of the switches did not wait for a watch on groups.");
     }
     return seeds.failures().isEmpty() && !toothless && !passesTooMany;
   }
 
-  /** A fault may make a job pass such a watch, which then owes no alert. About 1 in 1,400 does. */
+  /**
+   * A fault may make a job pass such a watch, which then owes no alert. About one job in a thousand
+   * does, and one in sixteen would if none waited.
+   */
   private boolean passesTooManyWatches() {
     long passed = histogram.of(EventCounts.Event.GROUP_WATCH_PASSED);
     long switches = passed + histogram.of(EventCounts.Event.GROUP_WATCH_AT_SWITCH);
-    return switches >= ENOUGH_SWITCHES && passed * 10 > switches;
+    return switches >= ENOUGH_SWITCHES && passed * 40 > switches;
   }
 
   EventCounts histogram() {
