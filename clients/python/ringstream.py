@@ -55,7 +55,6 @@ _MEMBERS = {
     "holds": ("holds",),
     "watches": ("watches",),
     "alerts": ("alerts",),
-    "changes": ("links", "next"),
 }
 _JOBS = ("cuts", "mutes", "taggings")
 _CHANGES = ("PUT", "DELETE")
@@ -1168,6 +1167,8 @@ def _members_of(method, target):
         return ("state", "where") if id and method != "DELETE" else ("views",)
     if collection in ("backups", "exports"):
         return ("state", "to") if id and method != "DELETE" else (collection,)
+    if collection == "changes":
+        return ("links", "next") if id else ("watermark", "steps")
     if collection == "assets":
         return ("csv",) if method == "GET" else ("rows",)
     if (method, collection) == ("PUT", "watches"):
