@@ -309,7 +309,7 @@ public final class RingNode {
   private CompletableFuture<FoldedChanges> foldChanges(FoldChanges ask) {
     Optional<GroupEvents> events =
         runner(ask.ringEpoch(), ask.stage())
-            .filter(runner -> runner.term() == ask.term())
+            .filter(runner -> runner.term() == ask.term() && !runner.awaitsLinksBefore(ask.to()))
             .flatMap(StageRunner::stage)
             .orElseThrow(RingNode::notHere)
             .changesBetween(ask.from(), ask.to());

@@ -327,13 +327,17 @@ public final class RingHead {
         boarding.isEmpty() || planner.watermark() != RingCheckpoint.BETWEEN_WATERMARKS,
         "a question would enter the ring between two watermarks");
     RoundPlanner.Load load = planner.take(generation.ring().endStage());
+    RingCheckpoint before = lastSent;
     lastSent = load.point().startingAfter(totalsBefore(firstStage));
     boarding.forEach(question -> question.stamps.round = runner.lastRound());
     List<byte[]> bundles = load.bundles();
     // No result brings back the bundles of a message that seals, so they go ahead of it.
     if (preparesTakeovers
         && (planner.heldBytes() > 0 || (load.sealsBefore() > 0 && !bundles.isEmpty()))) {
-      underway.send(Message.part(bundles, lastSent), completedFuture(List.of()));
+      // The builder applies no part by itself, so a part reaches no new point.
+      underway.send(
+          Message.part(bundles, before.startingAfter(lastSent.retired())),
+          completedFuture(List.of()));
       bundles = List.of();
       if (load.sealsBefore() == 0) {
         return;

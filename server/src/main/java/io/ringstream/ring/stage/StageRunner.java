@@ -15,6 +15,7 @@ import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingSender;
 import io.ringstream.ring.protocol.TakeoverMessages.RefeedStage;
+import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
 import io.ringstream.ring.protocol.TakeoverMessages.StageDescription;
 import io.ringstream.ring.protocol.TakeoverMessages.StageInput;
 import java.util.ArrayDeque;
@@ -123,6 +124,12 @@ public final class StageRunner {
       state = State.RUNNING;
       queueWork();
     }
+  }
+
+  /** Whether links before those positions are known to be on their way to this stage. */
+  public boolean awaitsLinksBefore(long[] positions) {
+    ResumePoint applied = builder.resume();
+    return !stage.isSealed() && applied != null && !applied.point().hasReached(positions);
   }
 
   public StageDescription describe() {
