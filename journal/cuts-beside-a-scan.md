@@ -136,7 +136,7 @@ A purge rests in proportion to its waits, but each of a node's three did so by i
 | A node holds a request for its task for 12 ms for each member, instead of 200 ms | 64 nodes could report 320 times a second, which is a fifth of the controller's core. A task that ends still replies at once. |
 
 **The 17 s of joining are not one task's.** That task ran for 0.3 s. The rest was about a dozen small steps, in each of which 128 tasks asked 128 others, two or three tasks in a row on each node.
-One request for all of a node's outputs would halve that, and is not built.
+One request for all of a node's outputs would halve that, and is not built. Tasks now [read ahead of a late source](reading-ahead-in-a-shuffle.md).
 
 ## What stands in the way
 

@@ -1,7 +1,7 @@
 # Keeping a table of distinct pairs
 
 - **Decision:** The table is two more files of a base, and every build that follows it writes them anew. A job forgets the entries within its *reach*, and reads the links within that reach again. A fold is a build for no job. Whatever is in doubt is built from all links.
-- **Stands:** yes, behind `fold-every`, which is off. **The table ends the reading of all links, but not the writing of all entities, so a small job in 30 s at full size is missed.**
+- **Stands:** yes, behind `fold-every`, which is off, and [stays so in 0.4](#the-verdict-for-04). **The table ends the reading of all links, but not the writing of all entities, so a small job in 30 s at full size is missed.**
 - **Evidence:** before and after, in three alternating runs on a quiet machine, with 100 million links. No store of full size was measured. The rival designs were only reasoned about.
 - **Repeat it:** load one node with `fold-every = 1s`, wait for the log to say that a generation has replaced the first, and copy its folder. Start the copies on one core, with `10h` and with `off`, and time a cut. `FoldRecoveryTest`, `PairTableIT` and `bin/simulate 6000001 6000100` check the results.
 
@@ -65,6 +65,28 @@ The forest took 811 MB instead of 376 on `Desk`, and 981 instead of 382 on `Spra
 **After the tuning,** three cuts of one account took 14.3, 18.0 and 13.9 s with 49 million links of `Desk`, and one without a table 29.9 s. Those are single runs on a machine with a load of 150.
 
 A later fold rewrites the forest too. At full size it waits for about 60 million new links, and would take about 95 s for the passes and 30 s to read those. That is **2 µs a link, against a target of 1.** Folding half as often would come near the target, and leave a job up to a minute of links to read.
+
+## The verdict for 0.4
+
+These runs are of the tuned passes, at `4de81b92` and a few unrelated commits, with 60 million links of `Desk`. The two stores ran side by side, on one pinned core each and just after a start. The host took much of the CPU in the third run.
+The counts of links, entities and groups were the same with and without the table.
+
+| Seconds, in the order of the runs | Without a table | With it | Gain, by run |
+|---|--:|--:|--:|
+| One account, 75 links | 27.5, 24.4, 40.1 | 23.3, 16.9, 32.3 | 15, 31, 19% |
+| Four hours of a sensor, 6,996 links | 28.1, 22.9, 38.9 | 24.8, 22.7, 39.0 | 12, 1, 0% |
+| Muting the busiest hub, 860,527 links | 29.4, 24.6, 41.7 | 23.2, 21.2, 35.9 | 21, 14, 14% |
+| The weekly cut | 23.6, 21.8, 35.6 | 23.5, 21.6, 35.9 | None |
+| The forest, MB | 212 | 502 | |
+
+The first fold took 32 s on several cores. `Sprawl` got no table with 16 million links, since it had under three for each entity. So its loss of a third was not measured again.
+
+| Option | Verdict |
+|---|---|
+| Make it the default | No. A fifth off some jobs is not worth 2.4 times the forest's disk and the folds. |
+| Let a small job [share the last base's names](solving-over-anchors.md#next) | Only that reaches 30 s. It changes lookups, members and purges, and could not have been made safe before the release. |
+| Remove it | It no longer loses on `Desk`, and should gain more at full size, where a pair repeats more often: [90 to 120 s](solving-over-anchors.md#measurements) are projected from the passes alone, or five to seven minutes from these cold runs by their entities, against 12. Nobody has measured that, so it is too early to delete. |
+| **Keep the switch, off** | Its costs are the code, and the time of its tests. If a store of full size shows no gain of several times, remove it. |
 
 ## The roofline
 

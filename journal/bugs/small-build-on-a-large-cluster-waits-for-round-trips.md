@@ -1,6 +1,6 @@
 # A small build on a large cluster waits for round trips
 
-**Open.** The cause is known, and nothing is fixed.
+**Open.** The cause is known. A task now [asks its further sources while one is late](../reading-ahead-in-a-shuffle.md), but the steps, tasks and requests are as many as before.
 
 - **Found by:** seed 32000023 of the simulation, at `51817bf5`. CI does not run that seed.
 - **How it showed:** The jobs had not all ended 90 s after the storm. Five builds ran in a row, and each took 13 to 17 s. Nothing hung.

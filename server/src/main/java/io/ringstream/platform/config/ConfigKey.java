@@ -30,10 +30,10 @@ public enum ConfigKey {
       "", "How many cores to spread the work over. By default, this node's share of the machine."),
   REPLACE_AFTER("2m", "How long a member may stay away before its replicas are made elsewhere."),
   SCRUB_EVERY("6h", "How often all files are read, to find damage before they are needed."),
-  // With the table, a cut or mute by name or by age reads only the links that it may change. It is
-  // off because the forest then takes over twice the disk. Turn it on, on all nodes, where such
-  // jobs take too long. See journal/table-of-pairs.md.
-  FOLD_EVERY("off", "A time such as 10m keeps a table of pairs, which makes most cuts quicker."),
+  // With the table, a cut or mute by name takes 15 to 30% less time, and the weekly cut no less. It
+  // is off because the forest then takes over twice the disk. Turn it on, on all nodes, where such
+  // jobs are frequent and most links repeat a pair. See journal/table-of-pairs.md.
+  FOLD_EVERY("off", "A time such as 10m keeps a table of pairs, which speeds up cuts by name."),
   DISK_LIMIT("", "The most that the data folder may take. By default, all of its disk."),
   TRUST_DISK("false", "Vouches for one start that this disk is no old copy.");
 
