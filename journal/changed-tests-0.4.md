@@ -89,3 +89,8 @@ Now the stage's files hang on all nodes, and one status just before the kill nam
 |---|---|
 | `Analysts` | The deadline for a listing of members [counted the client's own pauses](bugs/simulation-gives-a-long-listing-one-deadline.md). After the faults, it now pauses after only its first 100 pages, as the listings of links do. The deadline, the pages and their checks are the same, and shorter listings are unchanged. The cluster has more of the 90 s for a longer one. |
 | `Shape` | A quarter of the seeds keep a table of pairs, not half, since it is off by default. The seeds of small jobs keep their three quarters. |
+
+## A race in a test of snapshots
+
+`IncomingSnapshotTest` once ended its JVM with status 1, and the message was lost with the process. Forty-eight more runs passed. Its case of a power cut calls `makeWay` directly, and so skips the handler's wait for entries that are still being applied.
+With the first append moved to just before that call, the JVM stopped at once: Ratis was still writing the first list of members. The case now waits as the handler does, and passed 15 of 15 times in that order. Its assertions are the same. That this was the first failure's cause is inferred.

@@ -129,6 +129,10 @@ class IncomingSnapshotTest {
         InstallSnapshotRequestProto.newBuilder()
             .setLastRaftConfigurationLogEntryProto(members(0, FOUNDERS));
     last.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(TERM, 10).toProto());
+    // A real snapshot is not taken in while an earlier list of members is being written.
+    while (log.division().getInfo().getLastAppliedIndex() < 0) {
+      Thread.sleep(10);
+    }
     new IncomingSnapshot(log.division(), last.build()).makeWay(log.machine().durability());
     log.close();
     RaftLogVerifier.filesOfEntries(own).forEach(DurableFiles::deleteTree);
