@@ -10,7 +10,7 @@
 | Test | What it lost |
 |---|---|
 | `PoliciesIT`, the new case of a refused flood | Its first form failed, and its filling was then paced. That hid [a real bug](bugs/fast-flood-stops-steady-senders.md), which now has a marked unit test. The paced case tests only a slow flood. |
-| The simulation and the checker | They accept a cut that failed for a missing tag without checking that it would have dropped a tagged link. The checker also accepts 409 "the upgrade is finalized", and 404 for known tags, in any run. |
+| The simulation | It accepts a cut that failed for a missing tag without checking that it would have dropped a tagged link. |
 | The simulation's deadline for an answer | [Beyond 500 full pages](bugs/simulation-gives-a-long-listing-one-deadline.md), each page adds 0.18 s. A second reader agreed that the old check was wrong. |
 | `DeletionIT.aDamagedSegmentOfAClusterThatHasGrown…` | It begins with two nodes, since a cluster of one no longer grows. Its bug needed that growth. |
 | Four marked tests of what earlier releases left | They became `ReplicaReviewTest` and `ClusterReviewTest`. Two now ask for a report where they asked for a repair, and that of a mixed folder no longer checks the index. |
@@ -23,28 +23,31 @@
 
 - `FirstGrowthIT` had lost the guard's wait on real processes. `GrownFromOneIT` has it, on folders that 0.3.1 grew.
 - `BackupUpdaterTest` had lost a case, and the product its warning. `LookAlikeEntitiesTest` asserted only one end of a link. `SitesAndRealmsIT` had lost a warning, which `StatusBuilderTest` now has.
+- The checker accepted a cut that failed for a missing tag without asking whether it would have dropped a tagged link. It also accepted 409 "the upgrade is finalized", and 404 for known tags, in runs without an upgrade.
+- `GroupWatchJudge` let an entry `watches.passed` excuse every watch, however often. Now the entry must name the watch, and a range of seeds with 200 switches fails if over a fortieth pass one.
+  The first limit was a tenth. A planted controller that never waited stayed under it, with 13 of 206, since most watches have been checked anyway. Sound code passed 2 of 2,245.
 
 ## As strict
 
 `StoreBackupIT`, `RevisionsIT`, `RestoreIT`, `StoreRestoreIT`, `WatchesIT`, `SensorTokensIT`, `JobQueueIT`, `SilentMissesIT`, `SyslogNgIT`, `RepairIT`, `OlderDisksIT`, `DifferingReplicasUpgradeIT`, `GrowingIT`, `InitIT`, `LocalCommandIT`, `BuildStepsIT`,
 the four older cases of aging in `PoliciesIT`, `TwoFaultsTest`, `LostDisksTest`, the harness's oracle and recorder, and the simulation's oracle for watches. `Drill` is stricter. The tests of feature level 1 went with it.
 
-So are `ConsoleListsIT`, `ConsoleCanvasIT`, `CommandsIT`, `SignOnIT`, `OracleTest` and `UpgradeTrial`. The only laxer line in `checker/administration.py` is the 409 above.
-
-Nobody has read a second time the changes that came with accepting a gap, or two cases of `NamesInLogsTest`, whose logons now have no SID.
+So are `ConsoleListsIT`, `ConsoleCanvasIT`, `CommandsIT`, `SignOnIT`, `OracleTest` and `UpgradeTrial`.
 
 ## The scripts that first showed older bugs
 
-Some of them need another set-up now. These tests keep their checks.
+Some of them need another set-up now. These tests keep their checks. [The second check](promises-checked-0.4.md#the-scripts-of-older-bugs) ran all the scripts.
 
 | Scripts | What they need | Kept by |
 |---|---|---|
-| All that set aging's `threshold` or `keep` | `max_links`. Six passed as copies with a quota. Six that assert shares or old warnings were only read. | `PolicyRunnerTest`, `AgingPlannerTest`, `PolicyUpdaterTest`, `PoliciesIT` |
+| All that set aging's `threshold` or `keep` | `max_links`. All twelve pass as copies with a quota, one without reaching its trigger. | `PolicyRunnerTest`, `AgingPlannerTest`, `PolicyUpdaterTest`, `PoliciesIT` |
 | Those that replace or remove a subject with a bare request | `If-Match` | `RevisionsIT` |
 | Those that make a second sensor token, or send tags with one | A site, or `token limit --tag` | `SitesAndRealmsIT`, `SensorTokensIT` |
 | Those whose cut spares a tag that no link has | `PUT /v1/known-tags` | `EvidenceIT` |
 | `lines-of-one-agent-event-are-read-as-one-record` | `columns=default` | `AgentEventsTest` |
 | `syslog-ng-loses-records-at-a-rotation` | The recipe that the guide has withdrawn | `SyslogNgIT` |
+| `libraries-skip-dropped-alerts-in-silence` | Over a million alerts, since long ones are no longer dropped sooner | `RingstreamTest.aReaderOfAlertsIsToldOfAGap…`, and the Python client's test of `MissedAlerts` |
+| `cut-goes-on-after-its-tagging-hit-the-tag-limit` | A slower tagging | `TaggingFailuresTest`, `RestoreIT.noCutDropsWhatAFailedTaggingWasToSpare` |
 | Two that set a bare `trust-disk` | Its code | `RepairIT`, `TrustedDiskTest` |
 | `adding-the-tokens-to-a-trial-restore-turns-the-real-webhooks-on` | A backup of 0.3.1, since newer ones have no webhook | No test was identified |
 
@@ -64,7 +67,7 @@ These are the changes since `96f4163b`, read by someone who made none of them.
 | `LostPacketsTest`, `PolicyRunnerTest`, `HealthWatchdogTest`, `ShardLeaderTest` | As strict or stricter. Two known bugs became plain assertions, and two cases follow the new rules for a crawling disk and a marked replica. |
 | `RingReconcilerTest` | It lost the known bug of a node with little bandwidth, which `SlowNodeIT` now tests on real processes. |
 
-`EarlyElectionTest` no longer has three tries. Its one try measures the leader's longest pause towards the third member, and is skipped if the machine made that 400 ms or more. It passed 25 of 25 times on a full machine, with none skipped. Nobody else has read that version.
+`EarlyElectionTest` no longer has three tries. Its one try measures the leader's longest pause towards the third member, and is skipped if the machine made that 400 ms or more. It passed 25 of 25 times on a full machine, with none skipped. [The first check](promises-checked-0.4.md#changed-tests) read that version.
 
 ## After the takeovers
 
@@ -94,3 +97,38 @@ Now the stage's files hang on all nodes, and one status just before the kill nam
 
 `IncomingSnapshotTest` once ended its JVM with status 1, and the message was lost with the process. Forty-eight more runs passed. Its case of a power cut calls `makeWay` directly, and so skips the handler's wait for entries that are still being applied.
 With the first append moved to just before that call, the JVM stopped at once: Ratis was still writing the first list of members. The case now waits as the handler does, and passed 15 of 15 times in that order. Its assertions are the same. That this was the first failure's cause is inferred.
+A second reader found it as strict: it waits on a fact, and only in its set-up.
+
+## The rest, read by the second checker
+
+These had no verdict. None of them had to be restored.
+
+| Test | Verdict |
+|---|---|
+| `AccessIT`, `KafkaIT`, `KnownAnswerIssuesIT` | As strict. Their sensor tokens state a site. |
+| `CrashUpgradeIT`, `DeskUpgradeIT` | Stricter. They gained the folders and backups of 0.3.1, and the review must find nothing. |
+| `FreshReadIT`, `ReplySizeTest`, `ProducerMaintenanceTest`, `.ci/long-tests` | As strict. |
+| `ShapeIT` | Right, and narrower, as said above. A cursor that survives must list exactly the groups of a new listing. |
+| `BadNetworkIT.theRingFindsAWayRoundOneBrokenLink` | It still demands progress round each broken link. It no longer forces a new ring epoch. |
+| `ForestDurabilityIT`, the long replay | As strict as the form before it. The shared shard can still explain the refusals, but a replay must have begun, and no rebuild may follow. |
+| `PairTableIT` | As strict. The table of the first fold now meets a cut without a fault, and the faults meet tables that cuts made. |
+| `DirectoryReconcilerTest` | It has the case at 3,000 bytes that the first check missed. |
+| `LargeClusterTest.gatherersThatHang…` | As strict. A least wait of 150 ms was its proof that the fault had struck. Now each leader must have reported directly, which another case shows that none does otherwise. |
+| `Analysts` | Laxer for listings of over 100 pages. The old check was wrong: a cluster that answered at once would have failed it with 900 pages. |
+| `Shape` | The table of pairs gets half as many of the ordinary seeds as before, and the default setting half as many again. |
+| The changes that came with accepting a gap | They only follow new signatures, or add cases. |
+| `NamesInLogsTest`, two cases without a SID | Narrower, since real logons have one. Their four tables were tried by hand on a real node, with and without a SID, and gave the names that the cases ask for. |
+
+### Expected failures that changed
+
+| What became of them | Tests |
+|---|---|
+| They pass, and ask for the same result. | Two cases each of `UnusualRotationsTest` and `LinkWatchEvaluatorTest`; `WatchRoomTest`; `AlertLogTest`, which also reads every alert back |
+| They pass in another class. | `AccessRestoreTest`'s person whom a copy lets in, in `RevocationWriterTest`; `NamesInLogsTest`'s two domains, in `DomainIdsTest` |
+| They still fail, and now only at the marked step. | `PeerTrustTest`, and the line that `copytruncate` destroys |
+| The product now refuses, and a test asks for the refusal. | Flow rows without columns, in `VendorLayoutsTest`; tokens without sites, in `SitesAndRealmsIT`; a watch in a view that could leap over a match, in `WatchedViewsTest` |
+| The secret is left out, where the test asked that it be hidden. | `AccessRestoreTest.aStoreShowsNoSecretOfTheSettings`. Backups are still not encrypted. |
+| They went with aging by a disk's fill. | `FreedSpaceTest`, `LostRoomTest`, and two of `AgingPlannerTest`. The flood of months is now `aFloodOfAnyLengthCostsAnotherTokenNothing`. |
+| They went with feature level 1. | One each of `BackupRunTest`, `SignOnUpdaterTest` and `ChangeGateTest` |
+| They became tests of the review, as said above. | Two of `ReplicaMigrationTest`, and one each of `MixedFolderTest` and `MergedBatchesTest` |
+| **It was deleted, though its bug is open.** | `SoleMemberGuardTest.anImageFromBeforeTheGrowthDoesNotLeadWhileItIsCutOff`. New clusters cannot have the bug. The README lists it for older ones, and `aCopyThatListsOnlyItselfLeadsIfNobodyCalls` pins what happens. |

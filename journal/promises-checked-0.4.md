@@ -2,8 +2,8 @@
 
 - **Decision:** someone who wrote none of the code recorded what clients sent and got back while real nodes failed under load, and compared that with a model.
 - **Stands:** yes.
-- **Evidence:** eleven records, on an overloaded machine, so they judge answers and not times. One bug lost links under a hold, and is fixed. No answer about the graph was wrong.
-- **Repeat it:** the recorder is not in the project. `python3 checker local` is the nearest thing, and knows none of the new routes.
+- **Evidence:** eleven records, on an overloaded machine, so they judge answers and not times. One bug lost links under a hold, and is fixed. No answer about the graph was wrong. [A second check](#the-second-check) found no loss and no wrong answer, and one stop, which is fixed.
+- **Repeat it:** the recorder is not in the project. `python3 checker local` is the nearest thing. Of the new routes, it knows only the feed of changes.
 
 ## The method
 
@@ -85,7 +85,7 @@ These were read, and not run against planted faults.
 | `CheckpointTrackerTest` | Deleted with its class. No unit test took over its two cases by name. |
 | `KillIT`, `FollowedNamesIT`, `ConsoleFeedsIT`, `LargeClusterTest`, `HomeRelayTest`, `.ci/run`, the rest of the simulation | They only gained cases, faults or seeds, or follow new signatures. |
 
-## Not covered
+## Not covered by the first check
 
 - Rates above about 3,000 links a second, large forests, TLS, zones, and real machines.
 - Network faults, jobs and views on 16 or 32 nodes. Those two runs were also before the last changes to the rounds, among them the collector of large clusters.
@@ -94,3 +94,100 @@ These were read, and not run against planted faults.
 - The rows of an export of a view with `now`, the time between a watch's alerts, `limited`, and `watches.passed`, which never came.
 - Holds that miss a realm or a table's title.
 - `GET /v1/changes` and views of new pairs, which are not built.
+
+## The second check
+
+Somebody else, who also wrote none of the code, took up that list, the upgrades and the scripts of older bugs. The machine was overloaded again, by up to seven times, so the times below say little.
+
+### The records
+
+*Checker* is `python3 checker local`. The other records are from a recorder that is not in the project, and that also has views, backups, exports and faults of disks and networks.
+A power cut takes back unsynced writes and names, and tears pages. *Beside a takeover* means that the head or the builder was killed or frozen, and that the second fault came within a few seconds, often at its successor.
+The recorder's runs end with a lookup of every name in the live forest, a cut that builds it again, and a reading of all links.
+
+| Commit | Nodes | What was special | Links | Answers | Faults |
+|---|--:|---|--:|--:|--:|
+| `06002e57` | 5 | Power cuts, also aimed at a sync or a rename; hung and crawling disks; jobs, views, backups, exports | 105,000 | 2,507 | 7 |
+| `06002e57` | 5 | Full disks on one, two and all nodes; failing reads; damaged files; jobs, views, exports | 114,000 | 2,428 | 6 |
+| `06002e57` | 5 | No jobs; power cuts, hung and older disks beside takeovers; exports | 96,000 | 1,242 | 9 |
+| `06002e57` | 5 | From `e6416afd` one node at a time, one back, and the finalize, among other faults; jobs, views, backups | 104,000 | 847 | 12 |
+| `06002e57` | 5 | Quotas of three tokens; power cuts, wiped and older disks, network faults | 102,000 | None | 16 |
+| `06002e57` | 16 | Ten kinds of network fault; jobs, views, new shards, exports | 125,000 | 1,359 | 19 |
+| A draft of `e16569f5` | 5 | Checker, with the feed of changes | 819,000 | 4,743 | 7 |
+| The same | 5 | The feed in views; power cuts, older disks, partitions | 86,000 | 775 | 16 |
+| The same | 5 | Checker, at up to 75,000 links a second. **It stopped for 152 s.** | 10.5 million | 1,332 | 5 |
+| With `43bb66f6` | 5 | Checker, at up to 46,000 a second; heads and builders lost | 5.0 million | 1,690 | 7 |
+| `80a7903c` | 3 | Everything at once, with wrong clocks and damaged files | 214,000 | 4,477 | 33 |
+| `80a7903c` | 5 | No jobs; full disks, long losses, faults beside takeovers | 210,000 | 5,959 | 21 |
+| `12a1c07b` | 32 | Network faults, and faults beside takeovers; mutes, taggings and views. Holds cancelled every cut that would have dropped links. | 126,000 | 4,067 | 24 |
+| `12a1c07b` | 16 | Checker, with 21 cuts | 1.8 million | 17,705 | 7 |
+| `e40fdd6f` | 32 | From `e6416afd` one node at a time, one back, and the finalize, beside jobs; then kills and pauses | 282,000 | 30,721 | 9 |
+| `ea139c3b` | 5 | Power cuts, hung and older disks beside takeovers; network faults; jobs, views, new shards, backups, exports, the feed | 168,000 | 2,680 | 20 |
+
+Three more ran the checker as CI does, and passed. Three mistakes were planted in the record of `ea139c3b`, and each was caught: in a step of the feed, in an export's rows, and an emptied page of links.
+
+### The promises
+
+The list is [promises.md](../docs/promises.md), with the guides that it names, and the brief. No record broke one of these.
+
+| Promise | How it was checked |
+|---|---|
+| Saved links are kept and count once; answers are exact, fresh and final, in views too; jobs end once, in turn, with exact counts; holds; alerts; group ids | As in the first check, in every record |
+| A cut spares what a later tagging protects | The model applies the taggings that a cut lists. That happened twice in the recorder's runs. The checker works them out itself. |
+| They hold through power cuts, and hung, full, damaged and older disks | The records above. Under a hung disk, only its own node may stop. |
+| A full disk refuses, and a job that does not fit changes nothing | 429s, and two liftings of mutes that failed and left their mutes in force |
+| A backup holds the links, tags and mutes of one watermark | Each backup's count. The last of a run and one other were restored, and read back link by link. |
+| An export has each entity once, and its feed gives exactly the groups | 49 exports in CSV, of the main forest and of views, and a mirror at each page's watermark |
+| The feed of changes has each new group once, in steps that never overlap or change; a cut replaces earlier steps; one lost node causes no `rebuild` | Each record's `size`, `was`, `added`, links and ids, and the times between steps. This is now in the checker, as `CHANGES`. |
+| Aging drops only links that are past the retention, not tagged, and behind a whole quota of their own token | Nine cuts of 57,000 links, by their predicates and by the links that were left. The two tokens within their quota lost none. |
+| Alerts on groups are true | Size and id at the alert's watermark |
+| The cluster recovers with no operator | It had to be `whole` before the next fault of a machine, and at the end. |
+
+### Upgrades
+
+- `bin/try-upgrade` passed from `e6416afd` to `06002e57`, and again to `ea139c3b`. It changes five loaded nodes one at a time, each with a cut under way, takes one back, and finalizes during a cut.
+- 32 nodes did the same under a light load, in one of the records. The finalize moved three of the controller's members, and no fresh answer was away for over 3.9 s.
+- The tests open the folders and a backup of every release: `UpgradeIT` those of 0.1, and `CrashUpgradeIT` those of 0.2.0, 0.2.1, 0.3.0 and 0.3.1. `DeskUpgradeIT` adds the last two's backups in a store.
+- All five were also built, and tried by hand on `06002e57`: `2b18123`, `35e789e`, `643a8835`, `1db0d386` and `e6416afd`. Each filled three nodes with over 100,000 links, ran jobs, made backups, and was killed during a cut. The folders and every backup gave exactly the same links, tags, groups, mutes and holds.
+
+### The scripts of older bugs
+
+All 274 ran on `06002e57`. None showed its bug, 238 passed as they were, and 36 gave no verdict.
+
+| Scripts | Why they gave no verdict | Then |
+|--:|---|---|
+| 13 | They lacked Kafka, Elastic's clients or rsyslog. | They pass with them. |
+| 10 | They set aging by a disk's fill. | They pass with a quota. `backdated-flood…` does not reach its trigger, since aging waits for the time to be confirmed. |
+| 7 | They lacked a step from the changelog: a site, `If-Match`, columns or a default format. | They pass with it. |
+| 1 | `short-realm-and-unstated-site…` is refused its second token, which it counts as a fix. | Its other two cases pass. If both tokens state the same site, their hosts join, as they should. |
+| 1 | `clients-forget-watermarks…` got 413. | It passes with batches of a million links. |
+| 1 | `power-cut-in-a-snapshot-install…` waited in vain for its snapshot, at a load of 200. | It passed unchanged on a second run, and reached its trigger. |
+| 3 | They cannot reach their triggers. | [Tests keep their checks.](changed-tests-0.4.md#the-scripts-that-first-showed-older-bugs) |
+
+Three of the 238 passed only because their set-up was refused: two with aging's old options, and a million watched names without `If-Match`. They pass with the new forms too.
+
+### Findings
+
+- **One lost head stopped all fresh answers for 152 s.** The new head's stages never retired, until the controller began a new ring epoch after a minute, and 3 million links were replayed. That is the stop that `43bb66f6` fixed meanwhile, by its signs. With the fix, seven such faults cost 0.2 to 10.5 s. Only the record with a high rate showed it.
+- **A step of the feed shows its links' present tags,** so it differs when it is read again after a tagging. The guide now says so, and the checker leaves tags out of that comparison.
+- **One node's loss can leave a gap in the feed,** an `overflow`, while the ring catches up. That happened in both records with high rates, and once in another. [The known issues](../docs/known-issues.md) list it, and the checker accepts it.
+- **A view's feed once had a gap called `mute`,** though mutes do not apply to views. A gap claims nothing, so only its reason is off.
+- **Between an upgrade's start and its finalize,** a cut fails if it would drop a tagged link and spares a tag that no link has, and the tag cannot be declared yet. It changes nothing. Finalize, declare the tag, and cut again.
+
+### What went wrong in the checking
+
+- The first record of quotas "held" with no cut at all: its tokens had a role that may not send. The judge now demands cuts.
+- The checker's first form let a skipped step pass, if another reply had shown that step. Its self-test caught that.
+- **No record showed the feed's one wrong answer.** A step could miss merges when only a part of a round had reached the builder. The simulation found that, and `e40fdd6f` fixed it. Eight records had read the feed before then.
+- The first record took a restore's exit code of 1 for a failure. It only says that a webhook is not in the backup.
+
+### Not covered
+
+- Real machines, TLS, zones, 64 nodes, and rates above 75,000 links a second. The threads that preempt need a machine of one core, so no record had them.
+- The table of pairs, which is off by default. The first check had it.
+- Quotas on a disk that is over 80% full, and answers during aging. Scripts cover the first without faults.
+- Exports as Parquet or to S3, which the first check had. Exports and the feed of a view with `now`.
+- Which records a full step keeps, `expired` gaps, and whether each `overflow` was due.
+- That no alert on groups is missed, which only the simulation and the first check judge.
+- Two disks lost at once, an accepted gap, and what the disks hold after a purge.
+- The scripts of older bugs ran only on `06002e57`, apart from four on a later commit.
