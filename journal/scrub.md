@@ -35,6 +35,13 @@ Each of the three cures has a test that fails without it, in `RatisLogTest`.
 - That a false alarm which does no harm can wait. The race behind it had a sibling that did.
 - That a method named for matching only matches. Its documentation says otherwise.
 
+## The pace of a pass
+
+Ten minutes after [64 machines](the-hard-day.md) with 15 billion links had restarted, all began their first pass. Each read up to 142 MB a second for two minutes, which took about a sixth of cores that were full already. Disks were marked as slow, and ring epochs ended.
+
+With the usual period of six hours, a shard's replica now takes a step every 5.4 s and not every 0.3, and a partition's every 1.8 s and not every 0.1 (`ScrubPace`). By calculation that is 8 MB a second, and a full-size node's pass ends within three hours. It has not been measured.
+Whatever is left after half the period runs at full speed. The price is that damage is found later after a start: that cluster's first pass would take half an hour, and a node that restarts sooner checks only its oldest files.
+
 ## Limits
 
 The scrub of journals, the index and the metadata reads through the page cache, so it may miss damage to a file that is cached. A follower that drops entries during a scrub may still write a sound log anew.

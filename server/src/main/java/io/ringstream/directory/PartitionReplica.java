@@ -15,6 +15,7 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubPace;
 import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.ReplySize;
@@ -53,12 +54,14 @@ final class PartitionReplica {
   private static final double TURNS_SHARE = 0.6;
 
   private static final int SCRUB_PAGES = 512;
+  private static final int SCRUB_STEPS_AT_FULL_SIZE = 6_000;
 
   private final LoopRpc endpoint;
   private final LabelLookupClient directory;
   private final LocalPartitions store;
   private final int partition;
   private final long scrubEveryMillis;
+  private final ScrubPace scrubPace;
   private final BooleanSupplier mayGrow;
   private final DiskLedger ledger;
   private final PartitionMerges merges;
@@ -107,6 +110,7 @@ final class PartitionReplica {
     this.generation = generation;
     this.partition = partition;
     this.scrubEveryMillis = scrubEvery.toMillis();
+    this.scrubPace = new ScrubPace(scrubEvery, SCRUB_STEPS_AT_FULL_SIZE);
     this.mayGrow = mayGrow;
     this.ledger = ledger;
     this.merges = new PartitionMerges(endpoint.loop(), store, partition, ledger, this::getsLookups);
@@ -281,6 +285,10 @@ final class PartitionReplica {
     if (unscrubbed.isEmpty() && endpoint.loop().nowMillis() >= nextScrubMillis) {
       unscrubbed.addAll(store.get(partition, PartitionStore::files));
       nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
+      scrubPace.beginPass(endpoint.loop().nowMillis());
+    }
+    if (!scrubPace.takeStep(endpoint.loop().nowMillis())) {
+      return;
     }
     for (int budget = SCRUB_PAGES; budget > 0 && !unscrubbed.isEmpty(); ) {
       ForestFileId id = unscrubbed.element();

@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.platform.loop.ScrubPace;
 import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.shard.index.IndexScrubber;
 import io.ringstream.shard.state.ShardStateMachine;
@@ -17,11 +18,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaScrubber.class);
+  private static final int STEPS_AT_FULL_SIZE = 2_000;
 
   private final int shard;
   private final LinkStore store;
   private final List<IndexScrubber> indexes = new ArrayList<>();
   private final long everyMillis;
+  private final ScrubPace pace;
   private long scrubbedTo = Long.MAX_VALUE;
   private long nextPassMillis;
 
@@ -31,6 +34,7 @@ final class ReplicaScrubber {
     indexes.add(new IndexScrubber(replica.index()));
     indexes.addAll(replica.pairCounts().newScrubbers());
     everyMillis = every.toMillis();
+    pace = new ScrubPace(every, STEPS_AT_FULL_SIZE);
     nextPassMillis = nowMillis + ScrubSchedule.firstDelayMillis(every);
   }
 
@@ -38,9 +42,13 @@ final class ReplicaScrubber {
     if (scrubbedTo == Long.MAX_VALUE && nowMillis >= nextPassMillis) {
       scrubbedTo = 0;
       nextPassMillis = nowMillis + everyMillis;
+      pace.beginPass(nowMillis);
       indexes.forEach(IndexScrubber::startPass);
       store.scrubOpenSegment();
       store.discardDamaged();
+    }
+    if (!pace.takeStep(nowMillis)) {
+      return;
     }
     indexes.forEach(IndexScrubber::step);
     if (scrubbedTo < Long.MAX_VALUE) {
