@@ -174,6 +174,12 @@ public final class ChangeCollector {
           .thenCompose(
               reply -> {
                 if (reply.groups() == null || (!closes && reply.omitted() > 0)) {
+                  LOG.info(
+                      "The changes of generation {} have a gap: {}",
+                      generation.id(),
+                      reply.groups() == null
+                          ? "a stage had no room for them"
+                          : "too many groups had changed when an era ended");
                   return completedFuture(UNKNOWN);
                 }
                 return isLast
