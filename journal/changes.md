@@ -69,8 +69,6 @@ With room to spare, on a busy machine, single runs had a p99 of 0.9 s at 30,000 
 The likely cause is that the head aims at the newest watermark and passes all others, so that one step lasts the whole catch-up. It then spans eras, and has over the 12,000 rows that fit a round's entry.
 The remedy would be for a head that is behind to stop at a watermark about once a second. It hears them all, so that needs no message, but it changes the size of rounds after a loss.
 
-By calculation, a full step with 15,000 links of the longest names and 16 long tags each passes the memory of one reply. Steps of up to 4,400 such links were read without trouble. One link for each group would end that.
-
 Not measured: 64 machines, what a snapshot with 8 MiB of steps does to the slowest acknowledgements, and many readers of full steps.
 
 ## What went wrong

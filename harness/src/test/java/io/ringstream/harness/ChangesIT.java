@@ -17,6 +17,9 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,8 +83,8 @@ class ChangesIT {
   }
 
   @Test
-  void jobsLeaveGapsAndAFullStepCountsWhatItOmits() {
-    cluster = clusters.start(ClusterSpec.ofNodes(1));
+  void jobsLeaveGapsAndAFullStepCountsWhatItOmits() throws IOException {
+    cluster = clusters.start(ClusterSpec.ofNodes(1).withSetting("question-log=asked"));
     Client client = cluster.client();
     long first =
         client.save(line("a", "b", Instant.now(), "s1") + line("c", "d", Instant.now(), "s0"));
@@ -128,6 +131,16 @@ class ChangesIT {
             ask("view", "(main)"))) {
       assertThat(bad.status()).isEqualTo(422);
     }
+    Path log = cluster.data(0).resolveSibling("asked").resolve("questions-000000001.jsonl");
+    assertThat(Files.readString(log)).contains("\"path\":\"/v1/changes\"");
+
+    client.save(
+        IntStream.range(0, 6_000)
+            .mapToObj(i -> line("hub" + i / 3, "leaf" + i, Instant.now(), "s0"))
+            .collect(joining()));
+    steps.clear();
+    readUpTo(third, client.summary().watermark(), steps);
+    assertThat(steps.getLast().groups()).hasSize(2_000).allMatch(it -> it.links().size() == 1);
   }
 
   /** Returns the last watermark. */

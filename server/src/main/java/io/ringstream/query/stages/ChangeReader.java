@@ -77,7 +77,7 @@ public record ChangeReader(
     while (shown.size() < stored.steps().size() && addresses.size() < PAGE_LINKS) {
       StoredStep step = stored.steps().get(shown.size());
       List<ChangedGroup> groups =
-          ChangedGroup.decode(step.groups()).stream().filter(it -> it.size() >= minSize).toList();
+          groupsOf(step).stream().filter(it -> it.size() >= minSize).toList();
       memory.add(BYTES_PER_ROW * (1 + groups.stream().mapToLong(it -> 1 + it.was().size()).sum()));
       shown.add(new Shown(step, groups));
       shown.getLast().links().forEach(addresses::add);
@@ -93,6 +93,16 @@ public record ChangeReader(
                   Math.max(after, watermark),
                   shown.stream().map(it -> describe(it, next)).toList());
             });
+  }
+
+  /** A step cannot be read in parts, so it must fit a reply even if its links are long. */
+  private static List<ChangedGroup> groupsOf(StoredStep step) {
+    List<ChangedGroup> groups = ChangedGroup.decode(step.groups());
+    return groups.stream().mapToInt(group -> group.links().size()).sum() <= Changes.MAX_ROWS
+        ? groups
+        : groups.stream()
+            .map(it -> new ChangedGroup(it.id(), it.size(), it.was(), it.links().subList(0, 1)))
+            .toList();
   }
 
   private StageAndShardReader shardsAt(
