@@ -79,7 +79,8 @@ public final class Main {
   }
 
   private static void start(NodeConfig stated, LogOutput output) {
-    Runnable restoreCompiler = CompilerPriority.lower();
+    Runnable restoreCompiler =
+        CompilerPriority.lower(stated.members().size() >= CoreBudget.MIN_MEMBERS_FOR_SHORT_WAITS);
     requireZstd();
     TlsContexts tls = TlsContexts.of(stated);
     EventLoops loops = ThreadEventLoop.forNode(stated.cores().count());

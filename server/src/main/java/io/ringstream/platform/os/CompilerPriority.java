@@ -14,15 +14,20 @@ public final class CompilerPriority {
   /** A ninth of another thread's share. With less, it could hold up a collection for long. */
   private static final int NICENESS = 10;
 
-  /** On one core it stays below the parser, of whose share it would otherwise get three times. */
+  /**
+   * Below the parser, of whose share it would otherwise get three times. That shortens waits, but a
+   * full core then runs slow code for minutes. See journal/compiler-and-caches.md.
+   */
   private static final int LASTING_NICENESS = 7;
 
   private CompilerPriority() {}
 
   /**
    * Returns what ends that while. It does nothing until then, unless the system lets it be undone.
+   *
+   * @param staysLow whether, on one core, the compiler gives way a little afterwards too
    */
-  public static Runnable lower() {
+  public static Runnable lower(boolean staysLow) {
     if (!LinuxSyscalls.isHere()) {
       return () -> {};
     }
@@ -34,7 +39,7 @@ public final class CompilerPriority {
         LinuxSyscalls.setNiceness(thread, usual + NICENESS);
       }
     }
-    int later = usual + (ThreadPriorities.SHARE_ONE_CORE ? LASTING_NICENESS : 0);
+    int later = usual + (staysLow && ThreadPriorities.SHARE_ONE_CORE ? LASTING_NICENESS : 0);
     return () -> compilerThreads().forEach(thread -> LinuxSyscalls.setNiceness(thread, later));
   }
 
