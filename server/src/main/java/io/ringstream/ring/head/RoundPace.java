@@ -11,6 +11,18 @@ final class RoundPace {
    */
   private static final long MILLIS_PER_REQUEST = 3;
 
+  /**
+   * Each view has rounds of its own over all homes, and three of them can fill a large cluster's
+   * cores with messages (journal/the-hard-day.md). So there, a view that has caught up begins its
+   * next round only after this many times the last one's length.
+   */
+  private static final int LENGTHS_BETWEEN_ROUNDS_OF_A_VIEW = 8;
+
+  /** A question waits that out, and must still be answered in time. */
+  private static final long MAX_MILLIS_BETWEEN_ROUNDS_OF_A_VIEW = 2_000;
+
+  private static final int HOMES_OF_A_LARGE_CLUSTER = 24;
+
   /** The head holds a round's bundles, so it sizes a round by the last one's bytes a link. */
   private static final long ROUND_BYTES = 32 << 20;
 
@@ -29,13 +41,15 @@ final class RoundPace {
   private static final long GRID_MAX_MILLIS_PER_HOME = 150;
 
   private final int homeNodes;
+  private final boolean rests;
   private long nextStartMillis = Long.MIN_VALUE;
   private long bytesPerLink = MAX_BYTES_PER_LINK;
   private long lastRoundMillis;
   private boolean bindsTwice;
 
-  RoundPace(int homeNodes) {
+  RoundPace(int homeNodes, ReadPolicy policy) {
     this.homeNodes = homeNodes;
+    this.rests = policy.isSelective() && homeNodes >= HOMES_OF_A_LARGE_CLUSTER;
   }
 
   long nextStartMillis() {
@@ -70,6 +84,13 @@ final class RoundPace {
     lastRoundMillis = nowMillis - round.beganMillis();
     long least = round.size() >= TELLING_ROUND_LINKS ? 1 : bytesPerLink / 2;
     bytesPerLink = Math.clamp(round.bundleBytes() / round.size() + 1, least, MAX_BYTES_PER_LINK);
-    nextStartMillis = round.beganMillis() + MILLIS_PER_REQUEST * round.requests() / homeNodes;
+    long forMessages = MILLIS_PER_REQUEST * round.requests() / homeNodes;
+    long forOthers =
+        rests && round.reachesWatermark()
+            ? Math.min(
+                LENGTHS_BETWEEN_ROUNDS_OF_A_VIEW * lastRoundMillis,
+                MAX_MILLIS_BETWEEN_ROUNDS_OF_A_VIEW)
+            : 0;
+    nextStartMillis = round.beganMillis() + Math.max(forMessages, forOthers);
   }
 }

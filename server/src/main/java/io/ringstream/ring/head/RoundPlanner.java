@@ -121,7 +121,7 @@ final class RoundPlanner {
     this.policy = policy;
     this.homesKnowAttempts = homes.lineup() != null;
     this.eraFill = new EraFill(homes);
-    this.pace = new RoundPace(homes.nodeCount());
+    this.pace = new RoundPace(homes.nodeCount(), policy);
     this.catchUp = new CatchUpPace(homes.nodeCount());
     this.maxWindowsOfLeader =
         2 * Math.ceilDiv(homes.roundLinks(), homes.nodeCount() * Feed.MAX_LINKS);

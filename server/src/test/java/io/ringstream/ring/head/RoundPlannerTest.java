@@ -196,6 +196,15 @@ class RoundPlannerTest {
   }
 
   @Test
+  void aLargeClustersViewRestsOnceItHasCaughtUp() {
+    assertThat(restAfterARound(64, ReadPolicy.FEW_LINKS, 10, 100)).isEqualTo(700);
+    assertThat(restAfterARound(64, ReadPolicy.FEW_LINKS, 10, 500)).isEqualTo(1_500);
+    assertThat(restAfterARound(64, ReadPolicy.FEW_LINKS, 100_000_000, 100)).isZero();
+    assertThat(restAfterARound(64, ReadPolicy.ALL_LINKS, 10, 100)).isZero();
+    assertThat(restAfterARound(16, ReadPolicy.FEW_LINKS, 10, 100)).isZero();
+  }
+
+  @Test
   void anEarlyCheckpointComesOnceAndOnlyAfterCatchingUp() {
     planner = planner(ReadPolicy.ALL_LINKS_TO_A_CHECKPOINT);
     planner.aimAt(target(1, 200_000, 0));
@@ -267,6 +276,17 @@ class RoundPlannerTest {
 
     feedRound(0, 0);
     assertThatIllegalStateException().isThrownBy(() -> planner.aimAt(target(2, 20, 9)));
+  }
+
+  private long restAfterARound(int nodes, ReadPolicy policy, long links, long roundMillis) {
+    var hosts = IntStream.range(0, nodes).mapToObj(id -> new HomeAssignment.Host(id, 1)).toList();
+    var homes = new HomeAssignment(hosts, List.of(), 2_000_000, 1_000_000);
+    planner = new RoundPlanner(new RingEpochId(1, 1), RingCheckpoint.empty(2), homes, policy);
+    planner.aimAt(target(1, links, 0));
+    List<Range> ranges = next().orElseThrow().ranges();
+    now += roundMillis;
+    ranges.forEach(range -> end(range, 0, 0));
+    return Math.max(0, planner.pace().nextStartMillis() - now);
   }
 
   private static RoundPlanner planner(ReadPolicy policy) {
