@@ -116,7 +116,8 @@ def floods(
 
 def cut_options(args: argparse.Namespace) -> list[object]:
     small = ["--cut-sensor", LAST_SITE + 1 - args.week, "--cut-sensor-at", moment(args, 0.1)]
-    return [*small, "--cut", args.week, "--cut-at", moment(args, 0.2)] if args.week else []
+    weekly = ["--cut", args.week, "--cut-at", moment(args, 0.2)]
+    return [*small, *weekly, "--wait-for-cuts", args.wait_for_cuts] if args.week else []
 
 
 def moment(args: argparse.Namespace, share: float) -> int:
@@ -253,6 +254,7 @@ def parse_arguments() -> argparse.Namespace:
     day.add_argument("--name", default="day", help="of the folder for this run's results")
     day.add_argument("--start", type=int, help="seconds since 1970, and the same on all load machines")
     day.add_argument("--week", type=int, choices=range(4), default=1, help="1 to 3 in turn, or 0 for no cuts")
+    day.add_argument("--wait-for-cuts", type=int, default=3_600, help="at most so many seconds after the day")
     day.add_argument("--workload", choices=("scan", "ordinary", "mixed"), default="scan", help="of the day")
     day.add_argument("--rate", type=positive, default=900_000, help="links a second")
     day.add_argument("--warm-up", type=int, default=60, help="seconds before the day, at its rate")

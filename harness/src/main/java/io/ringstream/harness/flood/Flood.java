@@ -114,6 +114,11 @@ public final class Flood implements Callable<Integer> {
   int cutSensorAtSeconds;
 
   @Option(
+      names = "--wait-for-cuts",
+      description = "At most so many seconds after the run. Default: ${DEFAULT-VALUE}.")
+  int waitForCutsSeconds = 3_600;
+
+  @Option(
       names = "--views",
       description =
           "Makes up to 32 views of about 1%% of the links, waits until they are ready, and asks"

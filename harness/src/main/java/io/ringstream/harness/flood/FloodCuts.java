@@ -21,7 +21,7 @@ record FloodCuts(Function<Request, Reply> cluster) {
    * Orders the cut, and prints when each of its steps began. It waits for the purge only while the
    * run goes on, since a lost node holds that up until it is removed.
    */
-  void time(Drop drop, BooleanSupplier runGoesOn, Trace trace) {
+  void time(Drop drop, BooleanSupplier runGoesOn, BooleanSupplier mayWait, Trace trace) {
     long orderedNanos = System.nanoTime();
     String path = "/v1/cuts/" + drop.id();
     trace.step(drop.id(), "ORDERED");
@@ -40,7 +40,8 @@ record FloodCuts(Function<Request, Reply> cluster) {
         trace.step(drop.id(), step);
       }
       shown = step;
-    } while (!Client.hasEnded(cut) || (!cut.purged() && runGoesOn.getAsBoolean()));
+    } while (!cut.purged()
+        && (runGoesOn.getAsBoolean() || (!Client.hasEnded(cut) && mayWait.getAsBoolean())));
   }
 
   List<FloodJudge.Cut> done() {

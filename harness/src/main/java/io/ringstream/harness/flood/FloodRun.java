@@ -268,7 +268,10 @@ final class FloodRun {
         Thread.startVirtualThread(
             () -> {
               Await.sleep(Duration.ofSeconds(atSeconds));
-              cuts.time(drop, () -> started < log.size(), trace);
+              long lastNanos =
+                  dueNanos(log.size()) + Duration.ofSeconds(options.waitForCutsSeconds).toNanos();
+              cuts.time(
+                  drop, () -> started < log.size(), () -> System.nanoTime() - lastNanos < 0, trace);
             }));
   }
 
