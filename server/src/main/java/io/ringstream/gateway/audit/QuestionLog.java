@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public final class QuestionLog implements AutoCloseable {
           Thread.ofPlatform().name("question-log").daemon().factory());
   private final ExecutorService appenders =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("question-sync").daemon().factory());
-  private volatile boolean isFailing;
+  private final AtomicBoolean isFailing = new AtomicBoolean();
   private volatile long lastTurnNanos = System.nanoTime();
 
   private record Line(AskedQuestion question, CompletableFuture<Boolean> isWritten) {}
@@ -116,7 +116,7 @@ public final class QuestionLog implements AutoCloseable {
 
   /** Whether writes fail or hang, so that this node answers no question. */
   public boolean isBlocked() {
-    return isFailing || System.nanoTime() - lastTurnNanos > OVERDUE.toNanos();
+    return isFailing.get() || System.nanoTime() - lastTurnNanos > OVERDUE.toNanos();
   }
 
   /** Writes what is waiting, unless the disk hangs. */
@@ -136,7 +136,7 @@ public final class QuestionLog implements AutoCloseable {
       byUser.computeIfAbsent(line.question().by(), _ -> new ArrayList<>()).add(line);
     }
     // A load balancer sends no more questions, so only this can show that the disk works again.
-    if (isFailing && byUser.isEmpty()) {
+    if (isFailing.get() && byUser.isEmpty()) {
       byUser.put("", List.of());
     }
     Iterables.partition(byUser.entrySet(), MAX_FILES_AT_ONCE).forEach(this::writeAtOnce);
@@ -146,7 +146,7 @@ public final class QuestionLog implements AutoCloseable {
   /** The first user's file also gets the line about lost ones, and needs no other thread. */
   private void writeAtOnce(List<Map.Entry<String, List<Line>>> users) {
     long lost = unreportedLosses.get();
-    List<CompletableFuture<Optional<IOException>>> others =
+    List<CompletableFuture<Boolean>> others =
         users.stream()
             .skip(1)
             .map(
@@ -154,21 +154,11 @@ public final class QuestionLog implements AutoCloseable {
                     CompletableFuture.supplyAsync(
                         () -> write(user.getKey(), user.getValue(), 0), appenders))
             .toList();
-    Optional<IOException> first =
-        write(users.getFirst().getKey(), users.getFirst().getValue(), lost);
-    Optional<IOException> failure =
-        others.stream()
-            .map(CompletableFuture::join)
-            .reduce(first, (one, other) -> one.or(() -> other));
-    if (failure.isPresent() && !isFailing) {
-      LOG.warn(
-          "Questions are refused, because their log cannot be written: {}",
-          failure.get().toString());
-    }
-    isFailing = failure.isPresent();
+    boolean first = write(users.getFirst().getKey(), users.getFirst().getValue(), lost);
+    isFailing.set(!others.stream().map(CompletableFuture::join).reduce(first, Boolean::logicalAnd));
   }
 
-  private Optional<IOException> write(String user, List<Line> lines, long lost) {
+  private boolean write(String user, List<Line> lines, long lost) {
     try {
       var text = new ByteArrayOutputStream();
       if (lost > 0) {
@@ -180,10 +170,15 @@ public final class QuestionLog implements AutoCloseable {
       files.append(user, text.toByteArray());
       unreportedLosses.addAndGet(-lost);
       lines.forEach(line -> line.isWritten().complete(true));
-      return Optional.empty();
+      return true;
     } catch (IOException failure) {
+      // Whoever is refused must find that the node is not ready.
+      if (!isFailing.getAndSet(true)) {
+        LOG.warn(
+            "Questions are refused, because their log cannot be written: {}", failure.toString());
+      }
       lose(lines);
-      return Optional.of(failure);
+      return false;
     } finally {
       lines.forEach(line -> room.release(line.question().heapBytes()));
     }

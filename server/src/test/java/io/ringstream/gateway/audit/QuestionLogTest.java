@@ -43,6 +43,17 @@ class QuestionLogTest {
   }
 
   @Test
+  void theLogIsBlockedBeforeAnyQuestionIsRefused() throws IOException {
+    QuestionLog log = open();
+    Files.move(root.resolve("log"), root.resolve("away"));
+    var wasBlocked = log.add(question("host:a", 0)).thenApply(_ -> log.isBlocked());
+
+    log.writeWaiting();
+
+    assertThat(wasBlocked).isCompletedWithValue(true);
+  }
+
+  @Test
   void keepsTheNewestEntriesWithinItsLimitAcrossRestarts() throws IOException {
     long asked = 0;
     for (int start = 0; start < 3; start++) {
