@@ -118,7 +118,7 @@ def waits(requests: list[Request], start: float, end: float) -> list[object]:
     within = [each for each in requests if start <= each.start < end]
     times = {kind: [each.millis for each in within if each.kind == kind] for kind in (*KINDS, "view")}
     return [
-        *(f"{at(0.5, millis):,} / {at(0.99, millis):,}" for millis in times.values()),
+        *(f"{at(0.5, millis):,} / {at(0.99, millis):,}" if millis else "none" for millis in times.values()),
         *(float(at(1, times[kind])) for kind in ("acknowledgement", "answer")),
         *(longest_gap(requests, kind, start, end) for kind in ("acknowledgement", "question")),
     ]
