@@ -2,7 +2,7 @@
 
 - **Decision:** One script runs the desk's hard day, so that every version meets the same one.
 - **Stands:** yes.
-- **Evidence:** None yet.
+- **Evidence:** Single runs on virtual machines, with every answer checked.
 - **Repeat it:** [`harness/machines/day.py`](../harness/machines/README.md).
 
 ## The questions
@@ -12,3 +12,50 @@ One machine cannot answer these: it has no room for 15 billion links, its nodes 
 1. With 15 billion links stored, is each minute's p99 within a second, in a scan of 900,000 links a second beside a small cut, the weekly cut, views and watches?
 2. How long do answers and acknowledgements stop when the machine of a home, the head, the builder or the active controller is destroyed, frozen or restarted?
 3. How long do a small cut and the weekly cut take at that size, and which of their steps is longest?
+
+The answers are in the runs below. **The first is no.**
+
+## The method
+
+Each of 64 virtual machines had one core and 2 GB, page cache included, and 24 GB of free disk. Five more, of four cores, sent the load. All traffic used TLS.
+The network is a tunnel that runs on each node's own core. Hosts stole 10 to 14% of a mean machine's time, which is twice as much as in [the last runs](where-the-time-goes.md).
+
+[The script's page](../harness/machines/README.md) has the schedule. The scan came from 40,000 connections. Sixty analysts asked throughout, and 100 batches a second were followed by a question about one of their links, which was repeated until it was answered.
+Three views each had 1.1 to 1.3% of the links, and about four questions a second at most. Ten watches had 200 names each, and five of them a target. The small cut dropped one sensor's 2 million links.
+
+### The fill
+
+The history was 35 days of ordinary traffic, in order: **15.12 billion links and 1.51 billion entities, in 55 minutes,** at `06002e57`. That is 4.6 million a second, checks included. All 269,669 answers were right.
+One machine was replaced after ten minutes, because its host stole 44% of its time. The forest took 77 bytes an entity with all copies. Links, index and the reserve for a cut brought a node to about 9.5 GB, where we had reckoned on 12.
+All nodes were then restarted on the newer code, and the cluster was whole after 35 s. The three views were built in under two minutes.
+
+## The first day, at `12a1c07b`
+
+It began with 15.15 billion links. Times are in ms, as median / p99, for the requests that were due in that minute. The last column is the longest time in which no analyst got an answer.
+
+| Minute | What began | Acknowledgement | A question | Send to answer | No answer |
+|--:|---|--:|--:|--:|--:|
+| Warm-up | | 374 / 2,712 | 1,027 / 3,448 | 1,913 / 5,546 | 3,169 |
+| 1 | | 278 / 1,740 | 784 / 2,109 | 1,192 / **2,768** | 1,178 |
+| 2 | The small cut | 559 / 4,491 | 1,049 / 4,721 | 1,876 / **6,629** | 4,520 |
+| 3 | The weekly cut is ordered, and waits | 493 / 2,369 | 1,137 / 2,519 | 1,754 / **3,963** | 1,343 |
+| 4 | A home restarts | 506 / 2,208 | 1,235 / 2,948 | 2,098 / **3,947** | 2,548 |
+| 5 | | 501 / 2,592 | 1,263 / 2,897 | 1,822 / **4,259** | 1,169 |
+| 6 | The builder freezes; the scrub | 766 / 14,687 | 1,259 / 15,368 | 2,167 / **28,527** | 14,109 |
+| 7 | | 9,388 / 20,785 | 11,247 / 377,086 | 25,532 / **394,235** | 18,087 |
+| 8 | The replays | 35,956 / 70,748 | 343,008 / 357,906 | 327,279 / **358,327** | **340,677** |
+| 9 | | 43,530 / 67,029 | None began | 269,172 / **298,832** | |
+| 10 | A machine is destroyed | 1,652 / 22,973 | None began | 209,212 / **238,938** | |
+
+**Fresh answers stopped for 341 s, and came back only because we paused the clients for 97 s.** No link was lost, and no answer or alert was wrong.
+The frozen builder cost 1.7 s without an answer, and the restarted home 2.5 s. The destroyed machine had been the head until 9 s before. It was struck 148 s late, by our slip, when answers had already stopped.
+
+### How it came to stop
+
+1. **The views filled the cores.** Each runs rounds of its own over all homes, two a second, and each ring may spend a third of a core on messages. With the small cut, 5 to 8% of a mean core was idle.
+2. **The first scrub began,** ten minutes after the nodes' start. It read 80 to 90 MB a second on every node for two minutes. Rounds fell behind, and senders were slowed.
+3. **A slow home ended the ring epoch.** The replay of 39 million links took 30 s, hardly faster than the scan. Each further stall of a second or two on any machine began the next epoch, and there were nine in 3.5 minutes.
+4. **The waiting questions then kept it down.** About 25,000 had piled up. Whichever node became the head got 7,000 packets a second, was taken for slow or silent within 10 to 30 s, and lost the ring. That went on after the scan had ended.
+   With the clients paused, the ring replayed 155 million links in about 65 s.
+
+The desk's 60 analysts could not have piled up so many questions, but a program that follows each link could. We left the workload as it was, and changed the system.
