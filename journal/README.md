@@ -239,6 +239,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [The homes sum a round's growths by set](summed-growths.md) | Yes | Simulated |
 | [Rows gather the questions of a crowded head](gathered-questions.md) | Yes | Simulated |
 | [A cut beside a scan](cuts-beside-a-scan.md) | Yes | Single runs |
+| [What jobs cost in 0.4](jobs-0.4.md) | Yes | Alternating runs, at a 24th of the full size |
 | [Reading ahead in a shuffle](reading-ahead-in-a-shuffle.md) | Yes | Before and after, in a model |
 | [Leaving a lost node everywhere at once](leaving-a-silent-node.md) | Yes | Before and after |
 | [What a new ring epoch costs](replay-length.md) | Yes | Measured |

@@ -2,7 +2,7 @@
 
 - **Decision:** a task of a bulk build keeps as few bytes in flight as before, but goes on reading its other sources while one is late. What a partition left for itself comes in replies eight times as long. Blocks are not compressed.
 - **Stands:** yes.
-- **Evidence:** the old and the new code ran in a model with drawn delays. The bytes of compressed blocks were measured. No real cluster has run both versions.
+- **Evidence:** the old and the new code ran in a model with drawn delays. The bytes of compressed blocks were measured. No real cluster has run both versions. [One later run on 64 machines](jobs-0.4.md#the-full-share-projected) had the change, but nine times the links and three views, so it cannot be compared.
 - **Repeat it:** `BlockFetcherTest` shows the three rules. For the model, give its replies the delays below. `RINGSTREAM_JAVA_OPTS=-Dorg.slf4j.simpleLogger.log.io.ringstream.controller.build=debug` logs the steps of a real build.
 
 ## The problem
