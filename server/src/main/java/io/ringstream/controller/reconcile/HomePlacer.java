@@ -46,12 +46,14 @@ final class HomePlacer {
    */
   static final long SLOW_PATIENCE_MILLIS = 8_000;
 
+  /** Nothing waits for a home that only has to leave, so its head gets longer to replace it. */
+  private static final long LEAVING_PATIENCE_MILLIS = 30_000;
+
   /**
-   * Nothing waits for a home that only has to leave, so its head gets longer to replace it. So it
-   * does for a slow one in a large cluster, whose replay stops all answers for about ten seconds,
-   * and whose new standbys are whole only when two eras have retired.
+   * For a slow home in a large cluster, whose replay stops all answers for up to half a minute.
+   * Most slow marks lapse within this time.
    */
-  static final long LEAVING_PATIENCE_MILLIS = 30_000;
+  static final long LARGE_PATIENCE_MILLIS = 120_000;
 
   /**
    * A node that held up rounds is avoided for this long, and each further time for four times as
@@ -226,6 +228,15 @@ final class HomePlacer {
       boolean replayIsShort) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
     HomeLineup lineup = homes.lineup();
+    int node = homes.node(partition);
+    boolean works =
+        unfit.compareTo(Fitness.SLOW) <= 0 && !SlowNodeDetector.isChoked(liveness, node);
+    if (metadata.isLarge()
+        && works
+        && unfit == Fitness.SLOW
+        && !metadata.membership().stopping().contains(node)) {
+      return LARGE_PATIENCE_MILLIS;
+    }
     if (lineup == null) {
       return unfit == Fitness.SLOW && !replayIsShort ? SLOW_PATIENCE_MILLIS : 0;
     }
@@ -235,10 +246,7 @@ final class HomePlacer {
             .filter(copy -> copy.isWhole(generation.directory().retired()))
             .filter(copy -> homes.wanted().get(partition).contains(copy.host()))
             .isPresent();
-    boolean works =
-        unfit.compareTo(Fitness.SLOW) <= 0
-            && !SlowNodeDetector.isChoked(liveness, homes.node(partition));
-    if (unfit == Fitness.LEAVING || (works && metadata.isLarge())) {
+    if (unfit == Fitness.LEAVING) {
       return LEAVING_PATIENCE_MILLIS;
     }
     return hasSuccessor || works ? SLOW_PATIENCE_MILLIS : 0;

@@ -1,7 +1,5 @@
 package io.ringstream.controller.reconcile;
 
-import static java.util.function.Predicate.not;
-
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.state.HeadReportTracker;
@@ -120,7 +118,8 @@ public final class RingReconciler {
           generation,
           pendingState.checkpoint(generation),
           "a node has left the ring");
-    } else if (mayLeaveSlowHosts && hasSlowHost(metadata, generation, not(stopping::contains))) {
+    } else if (mayLeaveSlowHosts
+        && hasSlowHost(metadata, generation, isWorthAReplay(metadata, generation))) {
       layOut(
           pendingState,
           generation,
@@ -140,6 +139,18 @@ public final class RingReconciler {
                                   && hasSlowHost(metadata, next, stopping::contains)))
           .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
     }
+  }
+
+  /**
+   * A large cluster's main ring waits for a takeover instead, as long as its slow node works. Among
+   * so many nodes another one is soon slow, and no replay would end.
+   */
+  private Predicate<Integer> isWorthAReplay(ClusterMetadata metadata, ForestGeneration generation) {
+    return node ->
+        !metadata.membership().stopping().contains(node)
+            && (!metadata.isLarge()
+                || generation.isOfView()
+                || SlowNodeDetector.isChoked(liveness, node));
   }
 
   public void extend(NextControllerState pendingState, RingEpochId ringEpoch, int stage) {

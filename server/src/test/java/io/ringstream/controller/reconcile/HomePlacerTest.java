@@ -173,7 +173,7 @@ class HomePlacerTest {
     placer.heldUp(0);
     assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
 
-    pass(HomePlacer.LEAVING_PATIENCE_MILLIS - 1, 0, 1, 2);
+    pass(HomePlacer.LARGE_PATIENCE_MILLIS - 1, 0, 1, 2);
     assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
     pass(1, 0, 1, 2);
     assertThat(placer.whyMove(metadata, generation, false)).contains("a home is slow");

@@ -78,6 +78,28 @@ class RingReconcilerTest {
   }
 
   @Test
+  void aSlowNodeThatNobodyCanTakeOverYetCostsOnlyASmallClusterAReplay() {
+    assertThat(replaysForASlowNode(ClusterMetadata.LARGE_FROM_WORKERS - 1)).isTrue();
+    assertThat(replaysForASlowNode(ClusterMetadata.LARGE_FROM_WORKERS)).isFalse();
+  }
+
+  private boolean replaysForASlowNode(int nodes) {
+    ClusterMetadata metadata =
+        TestMetadata.laidOutWithHome(nodes, 3)
+            .withSlow(List.of(new SlowNode(3, SlowNode.Cause.DISK)));
+    var next =
+        new NextControllerState(
+            new ControllerState(
+                1, metadata, ControllerState.Ledger.empty(nodes), List.of(), WatchState.EMPTY));
+    beat(nodes);
+
+    reconciler.reconcile(next);
+
+    return next.metadata().forests().serving().ringEpoch()
+        > metadata.forests().serving().ringEpoch();
+  }
+
+  @Test
   void aLostStageAndALostHeadEachCostATerm() {
     putHeadOn(4);
     long ringEpoch = serving().ringEpoch();
@@ -145,8 +167,12 @@ class RingReconcilerTest {
   }
 
   private void beat() {
+    beat(5);
+  }
+
+  private void beat(int nodes) {
     var disk = new NodeReport.Disk(0, false);
-    for (int node = 0; node < 5; node++) {
+    for (int node = 0; node < nodes; node++) {
       liveness.heard(
           node,
           new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
