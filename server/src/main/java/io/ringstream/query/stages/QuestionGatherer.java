@@ -36,6 +36,7 @@ public final class QuestionGatherer {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final HeadCalls head;
+  private final HeldQuestions held;
   private List<Waiting> waiting = new ArrayList<>();
   private long nextSendMillis = Long.MIN_VALUE;
   private long crowdedUntilMillis = Long.MIN_VALUE;
@@ -47,10 +48,22 @@ public final class QuestionGatherer {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.head = new HeadCalls(endpoint, metadataCache);
+    this.held = new HeldQuestions(endpoint.loop());
     endpoint.serve(PassQuestion.class, pass -> gather(pass.question()));
   }
 
+  /** A stale answer may be had from a ring that is behind, and no client may delay an alert. */
   public CompletableFuture<LookupResponse> ask(LookupRequest question, long timeoutMillis) {
+    boolean mayHold =
+        metadataCache.metadata().isLarge()
+            && !question.freshness().allowStale()
+            && !question.token().equals(LookupRequest.NO_TOKEN);
+    return mayHold
+        ? held.ask(leftMillis -> askNow(question, leftMillis), timeoutMillis)
+        : askNow(question, timeoutMillis);
+  }
+
+  private CompletableFuture<LookupResponse> askNow(LookupRequest question, long timeoutMillis) {
     ForestGeneration serving = metadataCache.metadata().forests().serving();
     HomeAssignment homes = serving.ring().homes();
     CompletableFuture<LookupResponse> reply =
