@@ -1,7 +1,7 @@
 # A node whose core is full sheds work, and gets it back when it has idle time
 
 - **Decision:** heartbeats say how busy each node's cores are, by `/proc/stat`. In a large cluster, a node that is full while its neighbours are not hands over its shards, windows and clients, and later its homes. One whose host steals much of its time hands over all at once. In any cluster, a node that held up rounds gets its homes back only once it is as idle as the others.
-- **Stands:** in doubt. It has shown no gain on real machines, where each move of homes cost 2 to 3 s.
+- **Stands:** in doubt for full nodes. It has shown no gain on real machines, where each move of homes cost 2 to 3 s. The rules for stolen time [have been replaced](slowest-rounds.md#starved-machines).
 - **Evidence:** simulated, before and after: one run each for full cores, and three for stolen time, which showed no clear gain.
 - **Repeat it:** `BusyNodeDetectorTest`, `LargeClusterTest`, and [`ManyNodes`](many-nodes.md) with `-Dmessage.micros=225 -Dweak.every=16 -Dweak.factor=12 -Dordinary.seconds=45` and the arguments `64 8`.
 

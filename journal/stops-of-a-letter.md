@@ -100,7 +100,7 @@ With `SCHED_FIFO` a median round took 104 ms against 159, and a question 220 aga
 2. We added a guard of still higher priority, which demotes the threads after 40 ms. It did not get to act, probably because it is a Java thread too.
 
 In each stall that we looked at, the JVM's thread that deflates monitors was waiting for the core. We suspect that the spinning waits for it, over the lock of the selector's wake-up. That is not proved.
-The JVM spins for ordinary threads in more places than we can list, so the code is only `real-time.patch`. Netty's native transport has no such lock, and is the next thing to try.
+The JVM spins for ordinary threads in more places than we can list, so the code is only `real-time.patch`. Netty's native transport has no such lock, and was to be the next thing to try. [Deadline scheduling](slowest-rounds.md#deadline-scheduling) has since gained as much.
 
 ### What it costs a small cluster
 

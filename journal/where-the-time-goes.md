@@ -2,7 +2,7 @@
 
 - **Decision:** The machines mostly wait, so change how they coordinate before making anything cheaper. The last steps of a cut are the worst part by far, and then the rounds.
 - **Stands:** yes.
-- **Evidence:** [The last table](#with-standbys-and-traced-rounds-at-c0bd92b2) is the newest. Single runs on virtual machines. Every answer was checked, and none was wrong.
+- **Evidence:** [The last table](#with-standbys-and-traced-rounds-at-c0bd92b2) is the newest here, and [a later entry](slowest-rounds.md) has the next. Single runs on virtual machines. Every answer was checked, and none was wrong.
 - **Repeat it:** `bin/bench flood --trace` on five load machines, `harness/machines/record.py` beside each node, and then `harness/machines/report.py`.
 
 ## The questions
