@@ -116,6 +116,8 @@ These had no verdict. None of them had to be restored.
 | `LargeClusterTest.gatherersThatHang…` | As strict. A least wait of 150 ms was its proof that the fault had struck. Now each leader must have reported directly, which another case shows that none does otherwise. |
 | `Analysts` | Laxer for listings of over 100 pages. The old check was wrong: a cluster that answered at once would have failed it with 900 pages. |
 | `Shape` | The table of pairs gets half as many of the ordinary seeds as before, and the default setting half as many again. |
+| `HomePlacerTest.aLargeClusterWaitsLonger…` | It follows the product's new wait for large clusters, and still tests both sides of it to the millisecond. |
+| `ChangesIT`, `RingReconcilerTest`, `RoundPlannerTest`, `QuestionLogTest` | They only gained cases in the last changes. |
 | The changes that came with accepting a gap | They only follow new signatures, or add cases. |
 | `NamesInLogsTest`, two cases without a SID | Narrower, since real logons have one. Their four tables were tried by hand on a real node, with and without a SID, and gave the names that the cases ask for. |
 

@@ -123,6 +123,7 @@ The recorder's runs end with a lookup of every name in the live forest, a cut th
 | `12a1c07b` | 16 | Checker, with 21 cuts | 1.8 million | 17,705 | 7 |
 | `e40fdd6f` | 32 | From `e6416afd` one node at a time, one back, and the finalize, beside jobs; then kills and pauses | 282,000 | 30,721 | 9 |
 | `ea139c3b` | 5 | Power cuts, hung and older disks beside takeovers; network faults; jobs, views, new shards, backups, exports, the feed | 168,000 | 2,680 | 20 |
+| `994855bf`, the release | 5 | Checker: lost heads, builders and controllers, a wiped and an older disk, and a kill of all | 956,000 | 4,929 | 6 |
 
 Three more ran the checker as CI does, and passed. Three mistakes were planted in the record of `ea139c3b`, and each was caught: in a step of the feed, in an export's rows, and an emptied page of links.
 
@@ -191,3 +192,5 @@ Three of the 238 passed only because their set-up was refused: two with aging's 
 - That no alert on groups is missed, which only the simulation and the first check judge.
 - Two disks lost at once, an accepted gap, and what the disks hold after a purge.
 - The scripts of older bugs ran only on `06002e57`, apart from four on a later commit.
+- The last changes for large clusters, after `e40fdd6f`: views that rest, no replay for a slow node, and questions that wait at the gateways. The records after that commit have five nodes, and `bin/try-upgrade` last ran on `ea139c3b`.
+- The stop that [the hard day](the-hard-day.md) met on 64 machines. No record here had a load that could show it.
