@@ -260,6 +260,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [The stops of a letter](stops-of-a-letter.md) | Yes | Rivals, in turns on 64 machines |
 | [The slowest rounds](slowest-rounds.md) | Yes | Rivals, in turns on 64 machines |
 | [Profiles of whole nodes](profiles-of-whole-nodes.md) | Yes | Before and after |
+| [The compiler's queue, and two waits for memory](compiler-and-caches.md) | Yes | Rivals, side by side |
 | [The table of pairs is part of a base, and a job forgets what is within its reach](table-of-pairs.md) | Yes, behind a setting | Alternating runs, at a fourteenth of the full size |
 | [Solving the groups over the anchors](solving-over-anchors.md) | Yes, behind a setting | Before and after |
 

@@ -1,7 +1,7 @@
 # The cost of a link on a busy core
 
 - **Decision:** The JVM optimises only what is hot now. A node that is confined to one core lets its threads take longer turns, and writes fewer entries while that core is full. Bodies reuse their memory.
-- **Stands:** yes, except that [only background threads still take longer turns](waking-at-once.md). The targets for CPU, for the cold p99, for small requests and for an idle node are still missed.
+- **Stands:** yes, except that [only background threads still take longer turns](waking-at-once.md), and [only large clusters hold back the compiler](compiler-and-caches.md). The targets for CPU, for the cold p99, for small requests and for an idle node are still missed.
 - **Evidence:** Profiles, and variants side by side on a 32-core machine whose host had other tenants. No answer was wrong.
 - **Repeat it:** An outside load generator made these figures. `bin/bench --nodes 8 --pin 0 --rate 900k` is similar.
 

@@ -130,7 +130,7 @@ still draining the cold start's backlog, at 1.6 million a second and 4.6 µs a l
 
 ## The release against 0.2.1, at `67aaca9d`
 
-The trained cache was present. One cluster took `Desk`, `Sprawl` and `Pairs` at full speed, and the other `Scan`, its cut, and `Chains`. [The manual](../docs/performance.md#eight-nodes-at-full-speed) lists each run's rate and CPU.
+The trained cache was present. One cluster took `Desk`, `Sprawl` and `Pairs` at full speed, and the other `Scan`, its cut, and `Chains`. [The published table](#eight-nodes-at-full-speed) lists each run's rate and CPU.
 
 The host held back the cores for 1,160, 791 and 571 s in the runs of 0.2.1, and for 567, 599 and 7 s in those of the release. That favours the release in every pair.
 I had allowed 230 s for the scan with its cut and check, and 300 s for a whole run. On that host it was too little again: 0.2.1 finished neither `Scan` nor the `Chains` behind it.
@@ -145,7 +145,7 @@ I had allowed 230 s for the scan with its cut and check, and 300 s for a whole r
 
 The cuts took 18.9, 20.3 and 16.9 s. The longest time without a fresh answer was 3.1 s, against 1.9 in 0.2.1.
 
-[The runs against the first version and Neo4j](../docs/performance.md#the-first-version-and-neo4j) were at `0b644e34`, with the cache. Neo4j ran beside the first version, and its first run took over 170 s.
+[The runs against the first version and Neo4j](#the-first-version-and-neo4j) were at `0b644e34`, with the cache. Neo4j ran beside the first version, and its first run took over 170 s.
 Beside the new one ran 16 million links of `Chains`: out of time at 130 s, and then 264,000 and 274,000 a second, with cuts of 18.4 and 18.3 s.
 
 ## Why `Chains` is slow
@@ -171,3 +171,41 @@ None was kept. The best takes chains 14 to 42% faster, but a scan 6 to 11% slowe
 - **The cut:** in a profile after 30 million links, the build had 54% of the CPU, the compilers 22 and messages 9. Of the build, reading and contracting took 35%, and settling and writing 16 each. No fix was tried; [the earlier list](tuning-cuts.md#next) stands.
 - **Repeat with the cache:** `Scan` and `Chains` against 0.2.1, with ten minutes for a run; the fixed rates; and 24 nodes.
 - **Never measured:** the highest rate that is held, TLS at full speed, logs through `send` and `kafka`, and 64 processes. Power cuts and overload were not measured again.
+
+## The tables that were published with 0.3
+
+### Eight nodes at full speed
+
+The versions took turns, three times each, and the cells list the runs in order. Nodes started cold, with their trained cache, and 60 analysts asked questions.
+Every answer of a finished run was checked, and none was wrong. A dash is a run that did not finish in the time allowed.
+Two clusters shared one virtual AMD EPYC machine of 32 hardware threads, and the page cache was not limited.
+
+The machine was shared, and only the third run of 0.3.0 had all its CPU. So compare the versions by the first two runs. Rates and CPU include the cold start, and CPU is summed over all nodes.
+
+| Links sent | 0.2.1, 1,000 links/s | 0.3.0 | 0.2.1, µs of CPU a link | 0.3.0 | Target |
+|---|---|---|---|---|---|
+| `Desk`, 60 million | 701; 812; 700 | **978; 973; 1,381** | 10.1; 9.6; 11.0 | **7.4; 8.2; 6.0** | 3.5 million/s at 2 µs, when warm |
+| `Scan`, 50 million | –; –; – | **564; 590; 883** | | **15; 17; 12,** with a cut | 2 million/s at 3 µs, when warm |
+| `Sprawl`, 16 million | 316; 283; 371 | 494; 394; 644 | 23; 27; 21 | 16; 20; 12 | No slower |
+| `Pairs`, 8 million | 222; –; 218 | 516; 347; 623 | 37; –; 37 | 21; 26; 14 | No slower |
+| `Chains`, 8 million | –; –; – | 247; –; 359 | | 35; –; 26 | No slower |
+
+At full speed links queue up, so p99 was 5 to 16 s. In 0.2.1 it was 16 to 30 s. No node held more than 1,018 MiB.
+
+The only finished comparisons of `Scan` and `Chains` with 0.2.1 are [earlier runs](#full-speed-at-3d7ab2ad), in which nodes probably lacked their cache.
+There `Scan` was 1.2 to 1.5 times as fast, and `Chains` was **6 to 15% slower.**
+
+The target for the forest's disk is 100 bytes an entity, with all copies. In [earlier runs](#homes-alone-against-021) it took **105 to 107** on `Desk`, 91 to **130** on `Scan`,
+**135 to 143** on `Sprawl`, 91 to **116** on `Pairs`, and **277 to 395** on `Chains`. In 0.2.1 it took about 220, and 350 on `Chains`.
+
+### The first version and Neo4j
+
+These ran in turns in the same way, on a quiet host. Neo4j was embedded, with eight cores and 16 GB. It kept one copy, used no network, and answered no questions meanwhile.
+
+| | Neo4j | First version (`8eeac64`) | 0.3.0 |
+|---|---|---|---|
+| `Desk`, 1,000 links/s, for 40 million links (20 in Neo4j) | –; 355; 381 | 1,187; 1,230; 1,213 | 1,305; 1,409; 1,258 |
+| `Scan`, 1,000 links/s, for 20 million | Not run | 652; 600; 701 | 804; 869; 895 |
+| A weekly cut after that scan, s | Not run | 13.8; 12.4; 11.2 | 21.5; 12.1; 8.3 |
+
+The goal is ten times Neo4j's rate, and the result is **3.3 to 4.0 times.** Neo4j then needed 1.6 and 1.9 s to work out the groups, and 58 and 57 s for a weekly cut of its links.

@@ -5,11 +5,47 @@
 - **Evidence:** Before and after, in three alternating runs on a virtual AMD EPYC machine of 32 cores that ran nothing else. Its host had other tenants.
 - **Repeat it:** An outside generator and checker made the figures of `Burst`, `Desk`, `Scan` and `Pairs`. `bin/bench` has similar workloads, and made the others with the commands below.
 
-**At full speed, three cold nodes were a quarter to a half slower than in 0.3.1, of which about a third has since been won back, and every target for CPU is missed.** The first section has the newest figures. At an earlier commit, the slowest answers through a cut and a crash came about a quarter sooner.
+**The release is about as fast as 0.3.1 and takes a tenth less CPU, but every target for CPU is missed.** The first section has those figures. At earlier commits, three cold nodes were a quarter to a half slower, and the slowest answers through a cut and a crash came about a quarter sooner.
 
 Version 0.3.1 is `e6416afd`. Nodes started cold, with their trained cache, one pinned core and 2 GB each. Cells list the runs in order, and 0.3.1 ran first in each pair.
 *p99* is the slowest 1% of the times from when a batch was due to a fresh answer about one of its links. No checked answer was wrong.
 Nodes talked over loopback, where a message costs far less than [between real machines](sixty-four-machines.md). So these runs say little about what fewer messages gain there.
+
+## The release
+
+[The table](../docs/performance.md#throughput-and-cost) is of `4a509fa3`. The two changes to the product after it concern large clusters. [What won the speed back](compiler-and-caches.md) was mostly the compiler's priority.
+The seeds were 41 to 43, on which nothing had been tuned. The five generators shared seven cores. Our own made the log and the requests of one link, and ECS was not run.
+
+The cores waited for the host for **99, 65** and 3 s in the runs of 0.3.1, and for **15,** 0.7 and 0.8 s in the new ones. That flatters the new version in two pairs.
+In the third, the rates of `Desk` and `Sprawl` are equal, `Scan` is 9% faster, `Pairs` 5% faster and `Chains` 3% slower. The CPU of `Desk` and `Scan` is 11 and 10% less.
+
+These are the medians of warm nodes, in ns a link. The index's thread is over the whole run, until it rested. What other threads did after the last link is left out here, such as late summaries and copies of the index.
+
+| Threads | `Desk`, 0.3.1 | Now | Roofline | `Scan`, 0.3.1 | Now |
+|---|--:|--:|--:|--:|--:|
+| The index | 1,838 | 1,155 | 250 | 2,831 | 1,784 |
+| The feed and the homes | 1,170 | 1,112 | 570, with the directory | 2,070 | 2,001 |
+| The directory | 193 | 219 | | 2,142 | 2,041 |
+| Parsing | 633 | 464 | 230 | 775 | 572 |
+| HTTP | 322 | 283 | 50 | 449 | 345 |
+| Connections between nodes | 545 | 517 | 150, with Ratis and the main loop | 1,048 | 940 |
+| Ratis | 278 | 249 | | 435 | 392 |
+| The main loop | 203 | 158 | | 344 | 260 |
+| Upkeep | 51 | **175** | 60 | 143 | **362** |
+| The optimising compiler | 316 | 258 | 0 | 545 | 507 |
+| Collections | 92 | **123** | 0 | 243 | **290** |
+| **All** | **5,821** | **4,920** | **1,300** | **11,448** | **10,160** |
+
+The gain is in the index and the parser. Summaries take a part of it back. The standbys no longer show in the feed or the directory.
+Warm figures of `Scan` vary by a third, probably because its last half minute may or may not include a wide merge. The index cost nearly twice what [it does alone on a core](index-speed.md).
+
+| Three cold nodes | 0.3.1: the cut, s | Now | 0.3.1: CPU, µs a link | Now |
+|---|---|---|---|---|
+| `Pairs` | 28, 36, 26 | 25, 23, 23 | 43, 43, 34 | 32, 30, 31 |
+| `Sprawl` | 25, 32, 29 | 33, 26, 28 | 47, 44, 42 | 47, 36, 40 |
+| `Chains` | 36, 32, 34 | 33, **41,** 35 | 57, 51, 50 | 51, **55,** 49 |
+
+The figures of requests include the compilers and what an idle node takes. Their cold start had 0, 9 and 0 refusals in 0.3.1, and now **550,** 0 and 0, which we did not look into. About one point of an idle node's share was still the compilers.
 
 ## Cost, at `9a882b10`
 
@@ -58,7 +94,7 @@ Eight builds then took that `Scan` side by side, six times, with one core for ea
 | With it, and with the directory's old priority | 145, 155, 185, 166, 173, 184 | 170 |
 
 **Standbys cost about a tenth, and the boost as much again.** Each build kept its cores in all runs, so differences of 5% mean nothing. The boost gains only where a round waits for the worst of many nodes, so it now begins at 24 members.
-Standbys add about 0.6 µs a link to the feed, and 0.7 to the directory, where both copies write each era's run. Having one write it is the next step.
+Standbys add about 0.6 µs a link to the feed, and 0.7 to the directory, where both copies write each era's run. [Having one write it](compiler-and-caches.md#what-lost) gained little.
 Version 0.3.1 was not in these two runs, so the earlier version may be slower than it too.
 
 ## Fresh answers, at `6942a383`
@@ -162,6 +198,5 @@ I allowed 190 s for each run of the second benchmark, which was too little. **`S
 
 ## Next
 
-- Have only one copy of a home write each era's run.
 - List the folders after `Burst` on sixteen nodes. On five, [the versions took the same disk](profiles-of-whole-nodes.md#regressions-that-were-not-there).
-- Run all workloads for long enough to warm up.
+- Run `Pairs`, `Sprawl` and `Chains` for long enough to warm up, and profile `Chains`.
