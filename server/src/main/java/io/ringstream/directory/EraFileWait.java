@@ -53,7 +53,7 @@ record EraFileWait(
         && era >= generation.directory().retired()
         && generation.ring().has(era)
         && (file.kind() == ForestFileId.Kind.NAMES
-            ? homes.writes(endpoint.self(), file.partition(), era)
+            ? homes.keeps(endpoint.self(), file.partition(), era)
             : homes.node(file.partition()) == endpoint.self()
                 || generation.ring().assignment(era).host() == endpoint.self());
   }

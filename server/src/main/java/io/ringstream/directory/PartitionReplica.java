@@ -252,7 +252,7 @@ final class PartitionReplica {
     HomeAssignment homes = generation.ring().homes();
     if (wanted.kind() == ForestFileId.Kind.NAMES
         && homes != null
-        && homes.writes(endpoint.self(), partition, stage)) {
+        && homes.keeps(endpoint.self(), partition, stage)) {
       return List.of(); // This node writes that file itself.
     }
     if (wanted.kind() != ForestFileId.Kind.NAMES && generation.ring().has(stage)) {

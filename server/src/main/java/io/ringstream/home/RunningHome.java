@@ -38,7 +38,6 @@ final class RunningHome {
   private final EraSpread spread = new EraSpread();
   private ForestGeneration generation;
   private HomeLineup lineup;
-  private int lastWritten = -1;
   private boolean tickIsDue;
   private boolean closed;
 
@@ -143,23 +142,12 @@ final class RunningHome {
   }
 
   private EraWriter write(int era) {
-    // The second time, the home may be gone.
-    boolean isFirstTime = era > lastWritten;
-    lastWritten = Math.max(lastWritten, era);
-    List<Integer> partitions =
-        partitionsOf(era).stream()
-            .filter(
-                partition ->
-                    !HomeAssignment.ONE_WRITER
-                        || !isFirstTime
-                        || lineup.home(partition).host().equals(node.self()))
-            .toList();
     var writer =
         new EraWriter(
             node.directoryLoop(), node.directory(), node.folder(), generation, home.endEra(era));
     node.loop()
         .when(
-            writer.start(partitions, spread.millis()),
+            writer.start(partitionsOf(era), spread.millis()),
             _ -> node.loop().after(REWRITE_AFTER_MILLIS, () -> writers.remove(era)),
             _ -> {});
     return writer;

@@ -99,13 +99,6 @@ public record HomeAssignment(
             .anyMatch(copy -> copy.node() == node && copy.firstEra() <= era);
   }
 
-  public static final boolean ONE_WRITER = Boolean.getBoolean("x.one");
-
-  /** Whether that node writes the era's run at once. A standby copies it from the home. */
-  public boolean writes(int node, int partition, int era) {
-    return keeps(node, partition, era) && (!ONE_WRITER || node(partition) == node);
-  }
-
   /** Whether it has those of the present era. */
   public boolean keeps(int node, int partition) {
     return keeps(node, partition, Integer.MAX_VALUE);
