@@ -81,7 +81,7 @@ Both now fetch for 128 names at once. The files keep their bytes.
 
 ## What lost
 
-**One writer for an era's run.** The standby copied the home's file, and would have written its own only after ten seconds. The prototype had two parts:
+**One writer for an era's run.** The standby copied the home's file, and would have written its own only after ten seconds. The prototype, `70b9a6a8`, had two parts:
 
 ```java
 // HomeAssignment. PartitionReplica and EraFileWait ask this instead of keeps().
