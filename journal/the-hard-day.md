@@ -1,8 +1,8 @@
 # The hard day, on 64 machines
 
-- **Decision:** One script runs the desk's hard day, so that every version meets the same one.
+- **Decision:** One script runs the desk's hard day, so that every version meets the same one. **Version 0.4 misses its targets.** One day of three held, with a p99 of 1.4 to 4.1 s in each minute. In two, fresh answers stopped for minutes.
 - **Stands:** yes.
-- **Evidence:** Single runs on virtual machines, with every answer checked.
+- **Evidence:** Three runs on one fill, of which the last two had the released code. Every answer was checked, and none was wrong.
 - **Repeat it:** [`harness/machines/day.py`](../harness/machines/README.md).
 
 ## The questions
@@ -13,12 +13,12 @@ One machine cannot answer these: it has no room for 15 billion links, its nodes 
 2. How long do answers and acknowledgements stop when the machine of a home, the head, the builder or the active controller is destroyed, frozen or restarted?
 3. How long do a small cut and the weekly cut take at that size, and which of their steps is longest?
 
-The answers are in the runs below. **The first is no.**
+The first answer is no. For the others, see [the faults](#the-faults) and [the cuts](#the-cuts).
 
 ## The method
 
 Each of 64 virtual machines had one core and 2 GB, page cache included, and 24 GB of free disk. Five more, of four cores, sent the load. All traffic used TLS.
-The network is a tunnel that runs on each node's own core. Hosts stole 10 to 14% of a mean machine's time, against 5 to 8% in [earlier runs](where-the-time-goes.md).
+The network is a tunnel that runs on each node's own core. Hosts stole 10 to 18% of a mean machine's time, against 5 to 8% in [earlier runs](where-the-time-goes.md).
 
 [The script's page](../harness/machines/README.md) has the schedule. The scan came from 40,000 connections. Sixty analysts asked throughout, and 100 batches a second were followed by a question about one of their links, which was repeated until it was answered.
 Three views each had 1.1 to 1.3% of the links, and five analysts of their own, who paused for a second between questions. Ten watches had 200 names each, and five of them a target. The small cut dropped one sensor's 2 million links.
@@ -94,3 +94,77 @@ That is the released code. All nodes were restarted on it, three minutes before 
 All 136,142 answers and 1,179 alerts were right, and the main ring began no new epoch. The slowest link took 9.3 s, in minute 7. We have not traced it.
 A mean core computed for 49% of the time, spent 19% on the tunnel, lost 11% to its host, and was idle for 20%. A round took 260 to 350 ms.
 Of an acknowledgement's mean 447 ms, 191 were for the controller and 127 for the third replica. So from minute 4 on, acknowledgements made more of the p99 than questions did.
+
+## The third day, at `093a15ab`
+
+It began four minutes after the second, with 13.3 billion links and 2.3 billion entities. **It did not begin clean,** since we had no time to wait. The second day's small cut was still writing, and its weekly cut was waiting.
+The machine that replaced the destroyed one was still being filled. So this day met the late steps of a cut, and a move of replicas, and its own two cuts never began.
+
+| Minute | What began | Acknowledgement | A question | Send to answer | No answer |
+|--:|---|--:|--:|--:|--:|
+| Warm-up | | 353 / 1,242 | 465 / 1,022 | 855 / 2,139 | 321 |
+| 1 | The cut copies its base | 698 / 2,561 | 727 / 1,727 | 1,525 / **4,156** | 1,136 |
+| 2 | The controller changes its leader | 1,191 / 3,919 | 653 / 1,948 | 2,127 / **5,147** | 1,646 |
+| 3 | | 706 / 2,775 | 552 / 2,421 | 1,436 / **4,041** | 1,704 |
+| 4 | The builder restarts | 2,758 / 17,287 | 634 / 17,666 | 8,160 / **25,597** | 17,148 |
+| 5 | | 12,143 / 21,803 | 2,970 / 514,215 | 43,563 / **525,758** | 18,975 |
+| 6 | The head freezes | 8,690 / 19,863 | 67,040 / 464,626 | 107,062 / **484,567** | 15,992 |
+| 7 | | 1,693 / 12,730 | 356,832 / 398,524 | 350,713 / **427,422** | 38,978 |
+| 8 | The active controller is destroyed | 2,036 / 7,581 | 336,306 / 359,074 | 321,050 / **369,836** | **189,495** |
+| 9 | | 3,809 / 64,368 | None began | 265,923 / **311,018** | |
+| 10 | | 38,486 / 66,036 | None began | 206,892 / **250,951** | |
+
+No link was lost, and all 91,137 answers and 1,175 alerts were right. The longest time without any answer, to an analyst or about a batch, was 111 s.
+
+**The four changes did not end the stop.** In minute 4, rounds twice waited 15 s for an era to end or retire. We did not find what held the eras up. Questions then piled up faster than they were answered, and rounds took 2 s.
+The head changed four times, and after the controller's loss its leader changed six times in 100 s. Three ring epochs followed, for homes that had fallen silent.
+Two minutes after the scan's end the ring had no links left to take in, but 22,000 questions were still waiting. Answers came in bursts 6 to 17 s apart, and the status showed the ring as recovering.
+We paused the clients for 12 to 40 s, and woke them one by one. All questions were then answered within a minute. We do not know whether they would have been without that.
+
+## The faults
+
+These are the longest times, in seconds, from just before each fault until 45 s after it. Most targets are 2 s, but 0.5 s for a planned stop and for a home.
+
+| Victim | Fault | Day | No answer | No acknowledgement | The slowest link |
+|---|---|--:|--:|--:|--:|
+| A home | Restarted | 1 | **2.5** | 1.4 | 5.0 |
+| A home | Frozen | 2 | **0.9** | 0.6 | 3.5 |
+| The builder | Frozen | 1 | 1.7 | 0.4 | 7.2 |
+| The builder | Restarted | 3 | **12.1,** from 23 s after it | 11.2 | 33 |
+| The head | Destroyed | 2 | 1.6 | 1.5 | 4.6 |
+| The active controller | Restarted | 2 | **1.4** | 1.8 | 5.2 |
+
+The other three faults struck a cluster that was already far behind, and say nothing of their own cost: the first day's destroyed machine, and the third day's frozen head and destroyed controller.
+
+## The cuts
+
+Every cut also built the three views again. The targets are 30 s for the small cut and 90 s for the weekly one. Times are in seconds, from when the cut began to run.
+
+| Cut | Links stored | Beside | Reading | Settling | Joining | Writing | Copying | Catching up | In all |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| Day 1, 2.3 million links | 15.3 billion | The scan until its settling, and then a repair | 568 | 227 | 18 | 112 | 229 | 155 | **1,309** |
+| Day 1, a week of 3.0 billion | 15.7 billion | Nothing | 185 | 168 | 16 | 94 | 104, with the next | | **567** |
+| Day 2, one sensor | 12.8 billion | Two scans, with a pause of four minutes, and six faults | 364 | 292 | 22 | 156 | Over 600 | | **Not done after 1,570** |
+
+No weekly cut ran beside a scan, because each waited for the small one. The first week's cut was not yet purged three minutes after it took effect, with a restart of all nodes in between.
+
+- **A small cut costs as much as a weekly one.** It reads every link and writes every entity.
+- **Moving a partition sends a cut back to its reading.** On the first day, replicas returned to the replaced machine just as the base was finished. The cut then ran 5 reading tasks and 38 settling tasks again, for a single write. On the third day it ran 70 reading tasks again, beside the scan.
+- **The build gets 13 to 17% of a core** beside the scan. Half of the nodes had read their shards after 249 s, and the last after 363.
+
+No node had more than 1,580 MiB resident. The fullest disks were two that had taken a fourth replica, at 88% before the third day.
+
+## What we had guessed wrong
+
+- We expected the faults to be the hard part. In a cluster that kept up, none stopped answers for more than 2.5 s. Both long stops began minutes before any machine was destroyed.
+- We took three views of 1% for a small load. Their cost is in rounds, and hardly depends on how many links they have.
+- After the second day we believed the stop cured. That day never reached a cut's copying.
+- We planned 20 minutes for a day and its cuts. The first took 34.
+
+## What stands in the way
+
+1. **A pile of questions outlives its cause.** The gateways hold questions only while the ring is behind, and the head was still lost once it had caught up. Admit only as many as the head can answer, at all times.
+2. **Find what held up the eras** on the third day. The suspects are the copying of the base, the new machine's replicas, and a few machines whose hosts stole half of their time.
+3. **Feed all views from one round,** so that their messages do not grow with their number.
+4. **Move no partition while a base is being built,** unless it has lost a copy.
+5. **A small cut must not rebuild the forest.**
