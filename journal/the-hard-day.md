@@ -156,7 +156,7 @@ No node had more than 1,580 MiB resident. The fullest disks were two that had ta
 
 ## What we had guessed wrong
 
-- We expected the faults to be the hard part. In a cluster that kept up, none stopped answers for more than 2.5 s. Both long stops began minutes before any machine was destroyed.
+- We expected the faults to be the hard part. In a cluster that kept up, none stopped answers for more than 2.5 s, unless the builder's restart set off the third day's trouble. Both long stops began minutes before any machine was destroyed.
 - We took three views of 1% for a small load. Their cost is in rounds, and hardly depends on how many links they have.
 - After the second day we believed the stop cured. That day never reached a cut's copying.
 - We planned 20 minutes for a day and its cuts. The first took 34.
@@ -164,7 +164,7 @@ No node had more than 1,580 MiB resident. The fullest disks were two that had ta
 ## What stands in the way
 
 1. **A pile of questions outlives its cause.** The gateways hold questions only while the ring is behind, and the head was still lost once it had caught up. Admit only as many as the head can answer, at all times.
-2. **Find what held up the eras** on the third day. The suspects are the copying of the base, the new machine's replicas, and a few machines whose hosts stole half of their time.
+2. **Find what held up the eras** on the third day. The suspects are the builder's restart, about 25 s earlier, the copying of the base, the new machine's replicas, and a few machines whose hosts stole half of their time.
 3. **Feed all views from one round,** so that their messages do not grow with their number.
 4. **Move no partition while a base is being built,** unless it has lost a copy.
 5. **A small cut must not rebuild the forest.**
