@@ -257,6 +257,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [A round can be done again](redoing-rounds.md) | Yes | Before and after, and planted faults |
 | [A second replica gets every bind, so a home moves between two rounds](standby-homes.md) | Yes | Before and after |
 | [Another node takes over a stage or the head](taking-over-the-ring.md) | Yes | Before and after |
+| [The slowest batch after a machine's loss](slowest-batch-after-a-loss.md) | Yes | Before and after, in single runs |
 | [The stops of a letter](stops-of-a-letter.md) | Yes | Rivals, in turns on 64 machines |
 | [The slowest rounds](slowest-rounds.md) | Yes | Rivals, in turns on 64 machines |
 | [Profiles of whole nodes](profiles-of-whole-nodes.md) | Yes | Before and after |

@@ -2,7 +2,7 @@
 
 - **Decision:** a leader hands over only to a member that has answered it, and does so if its own log stalls. The controller acts on a broken connection, and tells all nodes of a loss at once. A large cluster replays nothing for a node that is only slow, and its gateways hold fresh questions while the ring is behind.
 - **Stands:** yes. A silent machine still costs some links about two seconds, and a node's return costs more than its loss.
-- **Evidence:** traces before and after on a quiet machine, in single runs, and three runs of the result. The two rules for large clusters were not timed.
+- **Evidence:** traces before and after on a quiet machine, in single runs. The two rules for large clusters were not timed.
 - **Repeat it:** the commands under [Results](#results), `HandOverTest`, `StalledLogTest` and `HeldQuestionsTest`.
 
 ## The problem
@@ -76,7 +76,15 @@ Refusing at the head was the first idea. But a quick refusal brings the client b
 
 ## Results
 
-RESULTS
+    bin/bench --nodes 16 --pin 0 --workload scan --rate 900k --warm-up 20 --duration 98 --ask connected,group,summary \
+      --outages freeze:home,freeze:head,freeze:control,kill:head,stop:home,add,crawl:head
+
+[The table](../docs/performance.md#losing-a-machine) joins six runs with the rules for hand-overs, three of them with the quicker news too, and one of `994855bf`. Version 0.3.1 had three runs with two freezes each.
+
+**Three runs of `994855bf` were planned, and two were lost.** We allowed each 165 s, and they had printed nothing by then. So were all three runs of the outside generator's `Burst`, which had 152 s. We think that the limits were too tight, but kept no logs, so a stall is not ruled out.
+In the run that ended, the new node and the crawling disk came after the load, and the cores waited 66 s for their host, that `Burst` included. Its two freezes of the controller held single batches for **2.6 and 2.4 s,** which is no better than before. Its frozen head held them for 1.7 s, against 4.3 to 4.6 in 0.3.1.
+
+A crawling disk was timed once, before the changes. Fresh answers paused for 0.9 s, batches waited up to 5.8 s, and a link whose client kept using that node waited 14.7 s. Two planned stops on a disturbed host then left gaps of 0.50 and 0.53 s.
 
 ## What stands in the way
 
