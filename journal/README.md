@@ -131,6 +131,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |
 | [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
 | [A node is one process](launcher.md) | Yes | Reasoned |
+| [Each feature is timed through each interface](interfaces.md) | Yes | Single runs |
 | [Nodes start from a trained cache](starting-warm.md) | Yes | Measured |
 | [A busy core takes longer turns, and optimises late](cost-of-a-busy-core.md) | In part | Measured |
 | [Shards are added empty, and a batch first asks its earlier shards](adding-shards.md) | Yes | Before and after |

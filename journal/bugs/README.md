@@ -165,6 +165,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A node that reached the controller only through a relay refused every change](node-behind-a-relay-refuses-every-change.md)
 - [A node that lost many packets was not marked as slow](node-that-loses-many-packets-is-not-marked-slow.md)
 - [A network that is narrow everywhere costs the ring its era (open)](narrow-network-costs-the-ring-its-era.md)
+- [A quiet producer is refused behind a narrow head (open)](a-quiet-producer-is-refused-behind-a-narrow-head.md)
 
 ## Cuts, holds, mutes and taggings
 
