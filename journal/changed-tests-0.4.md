@@ -134,3 +134,7 @@ These had no verdict. None of them had to be restored.
 | They went with feature level 1. | One each of `BackupRunTest`, `SignOnUpdaterTest` and `ChangeGateTest` |
 | They became tests of the review, as said above. | Two of `ReplicaMigrationTest`, and one each of `MixedFolderTest` and `MergedBatchesTest` |
 | **It was deleted, though its bug is open.** | `SoleMemberGuardTest.anImageFromBeforeTheGrowthDoesNotLeadWhileItIsCutOff`. New clusters cannot have the bug. The README lists it for older ones, and `aCopyThatListsOnlyItselfLeadsIfNobodyCalls` pins what happens. |
+
+## Changes that nobody else has read
+
+These are from the last hours before the release: the checker's rules for the feed of changes, the tighter `GroupWatchJudge`, and the new cases of `FloodJudgeTest`.
