@@ -22,7 +22,7 @@ import java.util.spi.ToolProvider;
  * neither.
  */
 final class NextRelease {
-  static final int THIS_LEVEL = 3;
+  static final int THIS_LEVEL = 4;
   static final int LEVEL = THIS_LEVEL + 1;
   static final String STORED_VALUE = "written-at-level-" + LEVEL;
   static final String MESSAGE_SEEN = "A question came with the field of level " + LEVEL;

@@ -18,11 +18,14 @@ public record FeatureLevels(int oldest, int newest) {
   /** The level of version 0.3.1. */
   public static final int SECOND = 2;
 
-  /** The level of version 0.4. */
+  /** The level of version 0.4.0. */
   public static final int THIRD = 3;
 
+  /** The level of version 0.4.1. */
+  public static final int FOURTH = 4;
+
   /** The levels at which this release can run. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(SECOND, THIRD);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(SECOND, FOURTH);
 
   public boolean includes(int level) {
     return oldest <= level && level <= newest;
