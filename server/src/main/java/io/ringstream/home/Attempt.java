@@ -1,6 +1,5 @@
 package io.ringstream.home;
 
-import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import java.util.List;
@@ -33,6 +32,10 @@ public record Attempt(
     this(number, kept, out, 0, 0, null);
   }
 
+  static long numberOf(@Nullable Attempt attempt) {
+    return attempt == null ? 0 : attempt.number;
+  }
+
   static long lineupOf(@Nullable Attempt attempt) {
     return attempt == null ? 0 : attempt.lineup;
   }
@@ -49,10 +52,6 @@ public record Attempt(
   /** Below feature level 3 there is no attempt, and no node is out. */
   public static List<Integer> outOf(@Nullable Attempt attempt) {
     return attempt == null ? List.of() : attempt.out;
-  }
-
-  boolean isOfLaterHeadThan(long other) {
-    return StageAssignment.termOf(number) > StageAssignment.termOf(other);
   }
 
   public boolean isRepeat() {

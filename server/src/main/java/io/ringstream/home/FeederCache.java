@@ -3,7 +3,6 @@ package io.ringstream.home;
 import io.ringstream.forest.FingerprintCache;
 import io.ringstream.metadata.RingEpochId;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node that feeds windows remembers of one generation, so that a frequent name or set needs
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A pointer comes from a retired stage, so it stays true. A root is one only for its number of
  * retired stages.
  *
- * <p>A name's mark stands for its era in one ring epoch, and is 0 if that era had retired. So a new
- * ring epoch only notes which marks have lapsed, and need not read the cache.
+ * <p>A name's mark stands for its era under one {@link RoundOrigin}, and is 0 if that era had
+ * retired. So a new origin only notes which marks have lapsed, and need not read the cache.
  */
 final class FeederCache implements AutoCloseable {
   static final long POINTER = -1;
@@ -31,17 +30,17 @@ final class FeederCache implements AutoCloseable {
   final FingerprintCache names;
   final FingerprintCache sets;
   private final BitSet lapsedMarks = new BitSet();
-  private long ringEpoch;
+  private RoundOrigin origin = RoundOrigin.NONE;
 
-  /** In this ring epoch, an unretired era's mark is its number plus this. */
+  /** Under this origin, an unretired era's mark is its number plus this. */
   private int markOffset = 1;
 
   private int lastMark;
 
-  /** The eras that this node saw retired during {@link #ringEpoch}. */
+  /** The eras that are known to have retired under {@link #origin} or an earlier one. */
   private int retired;
 
-  /** The latest attempt of that ring epoch for which this node has fed a window. */
+  /** The latest attempt of that origin for which this node has fed a window. */
   private long attempt;
 
   private boolean closed;
@@ -52,16 +51,18 @@ final class FeederCache implements AutoCloseable {
   }
 
   /**
-   * Takes a later version of the metadata. A new ring epoch feeds the unretired eras again, and
-   * their names may get other records. Only what was retired in the old epoch is known to last:
-   * eras beyond that may have retired in an epoch that this node missed.
+   * Takes the news, from the metadata or from a window, that so many eras had retired under that
+   * origin. A later origin makes the names of all eras lapse that were not known to be retired
+   * before it: it may have fed those again, and retired them since.
    */
-  void follow(long newestEpoch, int newestRetired) {
-    if (newestEpoch > ringEpoch) {
-      lapseUnretired(newestRetired);
+  void follow(RoundOrigin seen, int retiredThen) {
+    int newestRetired = Math.max(retired, retiredThen);
+    if (seen.isAfter(origin)) {
+      lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
+      markOffset = lastMark + 1 - newestRetired;
+      origin = seen;
       attempt = 0;
     }
-    ringEpoch = newestEpoch;
     retired = newestRetired;
   }
 
@@ -77,21 +78,22 @@ final class FeederCache implements AutoCloseable {
     return !lapsedMarks.get(stageOf(number));
   }
 
-  /** A window of another ring epoch must neither read nor write the cache. */
   boolean isOf(RingEpochId id) {
-    return !closed && id.ringEpoch() == ringEpoch;
+    return id.ringEpoch() == origin.ringEpoch();
   }
 
   /**
-   * Notes an attempt of this ring epoch, and returns whether no later one is known. A new head may
-   * undo rounds that had ended, so their names lapse.
+   * Call this before each step of a window. Returns false if a later origin or attempt is known, and
+   * the window must then neither read nor write the cache.
    */
-  boolean enter(@Nullable Attempt next) {
-    if (next != null && next.isOfLaterHeadThan(attempt)) {
-      lapseUnretired(retired);
+  boolean enter(WindowFeeder.Context round) {
+    RoundOrigin its = RoundOrigin.of(round);
+    follow(its, round.retired());
+    if (closed || !its.equals(origin)) {
+      return false;
     }
-    attempt = Math.max(attempt, next == null ? 0 : next.number());
-    return next == null || next.number() == attempt;
+    attempt = Math.max(attempt, Attempt.numberOf(round.attempt()));
+    return round.attempt() == null || round.attempt().number() == attempt;
   }
 
   @Override
@@ -99,11 +101,6 @@ final class FeederCache implements AutoCloseable {
     closed = true;
     names.close();
     sets.close();
-  }
-
-  private void lapseUnretired(int newestRetired) {
-    lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
-    markOffset = lastMark + 1 - newestRetired;
   }
 
   static boolean fits(int stage, long size) {

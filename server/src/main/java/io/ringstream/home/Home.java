@@ -70,7 +70,7 @@ final class Home {
     if (next == null || next.number() <= attempt) {
       return next == null || next.number() == attempt;
     }
-    if (attempt > next.kept()) {
+    if (owesUndo(next)) {
       if (!memtable.canUndoAfter(next.kept())) {
         return false;
       }
@@ -84,6 +84,11 @@ final class Home {
     attempt = next.number();
     memtable.beginAttempt(attempt);
     return true;
+  }
+
+  /** Whether it may still have names of rounds that were abandoned or undone before that attempt. */
+  boolean owesUndo(@Nullable Attempt next) {
+    return next != null && next.kept() < attempt && attempt < next.number();
   }
 
   /** If it declines, it has reserved nothing. */

@@ -130,6 +130,10 @@ public final class HomeServer {
     if (!running.knowsOfLaterLineup(ask.attempt())) {
       home.enter(ask.attempt());
     }
+    if (home.owesUndo(ask.attempt())) {
+      return CompletableFuture.failedFuture(
+          RpcException.declined("this home has names of undone rounds"));
+    }
     NameLookupResults found = home.find(ask);
     if (found.foundCount() == ask.fingerprints().length / 2
         || home.rounds.hasEnded(ask.heldFor())) {

@@ -88,8 +88,8 @@ public final class WindowFeeder {
                 new FeederCache(
                     new ViewMemory(metadataCache.metadata())
                         .labelCacheBytes(generation, cacheBytes)));
-    cache.follow(generation.ringEpoch(), generation.directory().retired());
-    if (!cache.enter(context.attempt())) {
+    cache.follow(RoundOrigin.of(generation), generation.directory().retired());
+    if (!cache.enter(context)) {
       throw RpcException.declined("that attempt is over");
     }
     var exchange = new Exchange(context, generation, cache, contracted, route);
@@ -107,7 +107,7 @@ public final class WindowFeeder {
           .ifPresentOrElse(
               generation ->
                   requireNonNull(caches.get(id))
-                      .follow(generation.ringEpoch(), generation.directory().retired()),
+                      .follow(RoundOrigin.of(generation), generation.directory().retired()),
               () -> requireNonNull(caches.remove(id)).close());
     }
   }
@@ -350,7 +350,7 @@ public final class WindowFeeder {
     }
 
     private void goOn(Runnable step) {
-      if (!cache.isOf(context.ringEpoch()) || !cache.enter(context.attempt())) {
+      if (!cache.enter(context)) {
         outcome.complete(WindowOutcome.failedAt(RpcException.NOBODY));
       } else if (!outcome.isDone()) {
         step.run();

@@ -10,6 +10,7 @@ import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,18 @@ class HomeTest {
     bind(0, 0);
 
     assertThatIllegalStateException().isThrownBy(() -> bind(0, 0));
+  }
+
+  @Test
+  void aHomeOwesAnUndoUntilItHasEnteredTheAttemptThatDropsItsLastOne() {
+    home.enter(new Attempt(5, 4, List.of()));
+    var undoing = new Attempt(9, 4, List.of());
+
+    assertThat(home.owesUndo(new Attempt(4, 3, List.of()))).isFalse();
+    assertThat(home.owesUndo(new Attempt(6, 5, List.of()))).isFalse();
+    assertThat(home.owesUndo(undoing)).isTrue();
+    home.enter(undoing);
+    assertThat(home.owesUndo(undoing)).isFalse();
   }
 
   private void claim(int era, long watermark, long name) {

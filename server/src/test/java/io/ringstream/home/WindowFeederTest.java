@@ -17,6 +17,7 @@ import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
@@ -164,12 +165,66 @@ class WindowFeederTest {
     assertThat(network.waiting(ClaimNames.class)).hasSize(1);
   }
 
+  @Test
+  void aNodeThatFeedsNothingUntilTheEraOfATakeoverHasRetiredForgetsItsNames() {
+    feedTwoRounds();
+    adopt(1, 1, 0);
+    adopt(1, 1, 1);
+
+    attempt = firstAttemptOfTerm(1);
+    feed("a", "b");
+
+    assertThat(network.waiting(ClaimNames.class)).hasSize(1);
+  }
+
+  @Test
+  void theNamesOfAnEraThatWasSeenRetiredOutlastTheirHead() {
+    feedTwoRounds();
+    adopt(1, 0, 1);
+    adopt(1, 1, 1);
+
+    attempt = firstAttemptOfTerm(1);
+
+    assertThat(feed("a", "b").getNow(null).requests()).isZero();
+  }
+
+  @Test
+  void aReplyToAWindowOfAnEarlierHeadIsNotCached() {
+    attempt = new Attempt(1, 0, List.of());
+    feedAndDeliver("a", "b");
+    attempt = new Attempt(2, 1, List.of());
+    var late = feed("a", "b");
+    adopt(1, 1, 1);
+    deliver();
+
+    attempt = firstAttemptOfTerm(1);
+    feed("a", "b");
+
+    assertThat(late.getNow(null).failed()).isTrue();
+    assertThat(network.waiting(ClaimNames.class)).hasSize(1);
+  }
+
+  private void feedTwoRounds() {
+    for (int round = 1; round <= 2; round++) {
+      attempt = new Attempt(round, round - 1, List.of());
+      feedAndDeliver("a", "b");
+    }
+  }
+
+  private static Attempt firstAttemptOfTerm(long term) {
+    return new Attempt(new StageAssignment(0, 1, term).firstNumber() + 1, 0, List.of());
+  }
+
   private void beginEpoch(long ringEpoch, int retired) {
     home = new Home(retired, 1_000, (names, _) -> new NameLookupResults(names.length / 2));
     adopt(ringEpoch, retired);
   }
 
   private void adopt(long ringEpoch, int retired) {
+ adopt(ringEpoch, 0, retired);
+}
+
+  private void adopt(long ringEpoch, long headTerm, int retired) {
     ForestGeneration first = founding.forests().serving();
     var homes = new HomeAssignment(List.of(new HomeAssignment.Host(0, 1)), List.of(), 1_000, 500);
     DirectoryAssignment directory =
@@ -179,7 +234,7 @@ class WindowFeederTest {
             first.id(),
             0,
             ringEpoch,
-            first.ring().with(homes),
+            first.ring().with(homes).withHead(first.ring().head().inTerm(headTerm)).inTerm(headTerm),
             directory,
             first.base(),
             0,
