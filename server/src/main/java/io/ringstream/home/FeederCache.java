@@ -83,8 +83,8 @@ final class FeederCache implements AutoCloseable {
   }
 
   /**
-   * Call this before each step of a window. Returns false if a later origin or attempt is known, and
-   * the window must then neither read nor write the cache.
+   * Call this before each step of a window. Returns false if a later origin or attempt is known,
+   * and the window must then neither read nor write the cache.
    */
   boolean enter(WindowFeeder.Context round) {
     RoundOrigin its = RoundOrigin.of(round);

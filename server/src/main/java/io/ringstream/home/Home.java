@@ -86,7 +86,9 @@ final class Home {
     return true;
   }
 
-  /** Whether it may still have names of rounds that were abandoned or undone before that attempt. */
+  /**
+   * Whether it may still have names of rounds that were abandoned or undone before that attempt.
+   */
   boolean owesUndo(@Nullable Attempt next) {
     return next != null && next.kept() < attempt && attempt < next.number();
   }

@@ -31,7 +31,10 @@ class FeederCacheTest {
         if (random.nextInt(10) == 0) {
           int lasting = retired;
           names.forEach(it -> it.lasts &= it.era < lasting);
-          origin = random.nextBoolean() ? new RoundOrigin(origin.ringEpoch() + random.nextInt(1, 3), 0) : new RoundOrigin(origin.ringEpoch(), origin.headTerm() + random.nextInt(1, 3));
+          origin =
+              random.nextBoolean()
+                  ? new RoundOrigin(origin.ringEpoch() + random.nextInt(1, 3), 0)
+                  : new RoundOrigin(origin.ringEpoch(), origin.headTerm() + random.nextInt(1, 3));
         }
         retired += random.nextInt(8) / 6;
         cache.follow(origin, retired);

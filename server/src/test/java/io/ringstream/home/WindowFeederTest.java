@@ -221,8 +221,8 @@ class WindowFeederTest {
   }
 
   private void adopt(long ringEpoch, int retired) {
- adopt(ringEpoch, 0, retired);
-}
+    adopt(ringEpoch, 0, retired);
+  }
 
   private void adopt(long ringEpoch, long headTerm, int retired) {
     ForestGeneration first = founding.forests().serving();
@@ -234,7 +234,11 @@ class WindowFeederTest {
             first.id(),
             0,
             ringEpoch,
-            first.ring().with(homes).withHead(first.ring().head().inTerm(headTerm)).inTerm(headTerm),
+            first
+                .ring()
+                .with(homes)
+                .withHead(first.ring().head().inTerm(headTerm))
+                .inTerm(headTerm),
             directory,
             first.base(),
             0,
