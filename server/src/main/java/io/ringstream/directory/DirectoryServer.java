@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -58,6 +59,7 @@ public final class DirectoryServer {
   private static final long SWEEP_PAUSE_MILLIS = 1;
 
   private final LoopRpc endpoint;
+  private final DirectoryDisk diskLoops;
   private final MetadataCache metadataCache;
   private final ForestFolders folders;
   private final long filterBytes;
@@ -85,6 +87,7 @@ public final class DirectoryServer {
       Supplier<NodeReport.Disk> disk,
       DiskLedger ledger) {
     this.endpoint = new LoopRpc(peers, loops.directory());
+    this.diskLoops = new DirectoryDisk(loops.directory(), loops.bulk());
     this.metadataCache = metadataCache;
     this.folders = new ForestFolders(config.data());
     this.filterBytes = limits.filterCacheBytes();
@@ -198,6 +201,15 @@ public final class DirectoryServer {
             });
   }
 
+  private EventLoop loopFor(ForestFileId file) {
+    return metadataCache
+        .metadata()
+        .forests()
+        .generation(file.generation())
+        .map(generation -> diskLoops.loopFor(generation, file))
+        .orElse(diskLoops.bulk());
+  }
+
   /**
    * Loads the filters of a partition with large sequential reads, for a node that is about to get
    * all its lookups. Lookups need not wait for it. Any thread may call.
@@ -272,7 +284,7 @@ public final class DirectoryServer {
             : store.lookUp(labels, request.range()).encode());
   }
 
-  private Pages readPages(ReadPages request) {
+  private CompletableFuture<Pages> readPages(ReadPages request) {
     ForestFileId wanted = request.file();
     if (request.export() != null) {
       var key = new ProvisionalFiles.Key(request.export().ringEpoch(), wanted);
@@ -295,28 +307,18 @@ public final class DirectoryServer {
     LocalPartitions store = store(wanted.generation());
     ForestFileId id = store.get(wanted.partition(), files -> files.containing(wanted)).orElse(null);
     if (id == null && isAboutToFetch(store, wanted)) {
-      return new Pages(wanted, Pages.NOT_YET, new byte[0]);
+      return completedFuture(new Pages(wanted, Pages.NOT_YET, new byte[0]));
     }
     if (id == null) {
       throw RpcException.declined("this replica lacks " + wanted.path());
     }
-    try {
-      return read(store.get(id.partition(), files -> files.path(id)), id, request);
-    } catch (CorruptPageException damage) {
-      throw store.discard(damage);
-    }
+    return read(store.path(id), id, request, store::discard);
   }
 
-  private Pages readProvisional(ProvisionalFiles.Key key, ReadPages request) {
+  private CompletableFuture<Pages> readProvisional(ProvisionalFiles.Key key, ReadPages request) {
     LocalPartitions store = store(key.file().generation());
-    int partition = key.file().partition();
-    try {
-      return read(
-          store.get(partition, files -> files.provisional().path(key)), key.file(), request);
-    } catch (CorruptPageException damage) {
-      store.change(partition, files -> files.discard(key));
-      throw RpcException.declined(String.valueOf(damage.getMessage()));
-    }
+    Path path = store.get(key.file().partition(), files -> files.provisional().path(key));
+    return read(path, key.file(), request, _ -> store.discard(key));
   }
 
   private boolean isAboutToFetch(LocalPartitions store, ForestFileId file) {
@@ -333,22 +335,31 @@ public final class DirectoryServer {
   }
 
   /** The host sees that a damaged file is gone, and exports the stage again. */
-  private static Pages readExport(Path file, ReadPages request) {
+  private CompletableFuture<Pages> readExport(Path file, ReadPages request) {
     if (!Files.exists(file)) {
       throw RpcException.declined("that stage has not been exported here");
     }
-    try {
-      return read(file, request.file(), request);
-    } catch (CorruptPageException damage) {
-      ForestFolders.delete(file);
-      throw RpcException.declined(String.valueOf(damage.getMessage()));
-    }
+    return read(file, request.file(), request, _ -> ForestFolders.delete(file));
   }
 
-  private static Pages read(Path path, ForestFileId id, ReadPages request) {
-    try (var file = new PagedFile(path, id)) {
-      return new Pages(id, file.pages(), file.readPages(request.firstPage(), request.maxPages()));
-    }
+  /** It declines if the file is damaged, once {@code discarder} has run. */
+  private CompletableFuture<Pages> read(
+      Path path, ForestFileId id, ReadPages request, Consumer<CorruptPageException> discarder) {
+    var reply = new CompletableFuture<Pages>();
+    diskLoops.run(
+        loopFor(id),
+        () -> {
+          try (var file = new PagedFile(path, id)) {
+            return new Pages(
+                id, file.pages(), file.readPages(request.firstPage(), request.maxPages()));
+          }
+        },
+        reply::complete,
+        damage -> {
+          discarder.accept(damage);
+          reply.completeExceptionally(RpcException.declined(String.valueOf(damage.getMessage())));
+        });
+    return reply;
   }
 
   private LocalPartitions store(long generation) {
@@ -399,7 +410,7 @@ public final class DirectoryServer {
     }
     ForestFolders.retain(
         folders.forest(),
-        generations.stream().map(folders::generation).collect(Collectors.toSet()));
+        generations.stream().map(folders::generation).collect(Collectors.toSet()), diskLoops::deleteTree);
     for (long generation : generations) {
       Path folder = folders.generation(generation);
       DurableFiles.createDirectories(folder);
@@ -408,7 +419,7 @@ public final class DirectoryServer {
           wanted.stream()
               .filter(id -> id.generation() == generation)
               .map(id -> folder.resolve(Integer.toString(id.partition())))
-              .collect(Collectors.toSet()));
+              .collect(Collectors.toSet()), diskLoops::deleteTree);
     }
     generationsOnDisk = generations;
   }
@@ -425,6 +436,7 @@ public final class DirectoryServer {
                     memory.filterCacheBytes(generation, filterBytes)));
     return new PartitionReplica(
         new LabelLookupClient(endpoint, metadataCache, true),
+        diskLoops,
         store,
         generation,
         partition,

@@ -19,7 +19,7 @@ import java.util.function.Function;
  * replica would ask again and again, and keep the builder from writing what they all wait for.
  */
 record EraFileWait(
-    LoopRpc endpoint, MetadataCache metadataCache, Function<ReadPages, Pages> reader) {
+    LoopRpc endpoint, MetadataCache metadataCache, Function<ReadPages, CompletableFuture<Pages>> reader) {
   private static final long LOOK_EVERY_MILLIS = 40;
   private static final long MAX_WAIT_MILLIS = EraSpread.MAX_MILLIS + 1_000;
 
@@ -29,7 +29,7 @@ record EraFileWait(
 
   private CompletableFuture<Pages> readBy(ReadPages request, long deadlineMillis) {
     try {
-      return completedFuture(reader.apply(request));
+      return reader.apply(request);
     } catch (RpcException absent) {
       boolean isDue =
           Optional.ofNullable(request.export())

@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import java.util.function.Consumer;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.disk.DurableFiles;
@@ -63,9 +64,9 @@ public record ForestFolders(Path data) {
                     .map(ProvisionalFiles.Key::file));
   }
 
-  /** Durably deletes everything in the folder except {@code wanted}. */
-  public static void retain(Path folder, Set<Path> wanted) {
-    list(folder).stream().filter(path -> !wanted.contains(path)).forEach(DurableFiles::deleteTree);
+  /** Gives {@code deleter} everything in the folder except {@code wanted}. */
+  public static void retain(Path folder, Set<Path> wanted, Consumer<Path> deleter) {
+    list(folder).stream().filter(path -> !wanted.contains(path)).forEach(deleter);
   }
 
   public static List<Path> list(Path folder) {

@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import io.ringstream.forest.file.PagedFileWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
@@ -150,11 +151,21 @@ final class LocalPartitions {
     return get(file.partition(), store -> store.path(file));
   }
 
-  /** Only the directory's loop may call. */
-  void add(ForestFileId file) {
+  /**
+   * Adds a file that has its name. Only the directory's loop may call.
+   *
+   * @param deleter gets the runs that it replaces
+   */
+  void add(ForestFileId file, Consumer<Path> deleter) {
     var replaced = new ArrayList<Path>();
     change(file.partition(), store -> store.add(file, replaced::add));
-    replaced.forEach(ForestFolders::delete);
+    replaced.forEach(deleter);
+  }
+
+  /** Gives a committed file a name that outlasts a power cut. Only the directory's loop may call. */
+  void name(ForestFileId file, PagedFileWriter committed) {
+    committed.rename();
+    DurableFiles.syncDirectory(folderOf(file.partition()));
   }
 
   /** Deletes a file that was to be added, unless a copy has taken its place meanwhile. */
@@ -203,6 +214,14 @@ final class LocalPartitions {
       store.discard(damage);
     }
     return RpcException.declined(String.valueOf(damage.getMessage()));
+  }
+
+  /** Deletes a damaged provisional file, if its partition is still here. */
+  synchronized void discard(ProvisionalFiles.Key key) {
+    PartitionStore store = partitions.get(key.file().partition());
+    if (store != null) {
+      store.discard(key);
+    }
   }
 
   LabelLookupResults lookUp(long[] labels, StageLookupRange range) {

@@ -1,5 +1,8 @@
 package io.ringstream.directory;
 
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.NameRunMerger;
 import io.ringstream.forest.RunMerger;
@@ -17,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Merges the runs of one replica of a partition, in steps on the directory's loop. */
+/** Merges the runs of one replica of a partition, in steps on the bulk loop. */
 final class PartitionMerges {
   /**
    * All partitions become ready for a merge after the same era, and every round waits for the
@@ -25,7 +28,7 @@ final class PartitionMerges {
    */
   private static final long PAUSE_MILLIS = 32;
 
-  /** Even then it gives way to fetches, because a stage stays in the ring until those are done. */
+  /** Even then it leaves most of the core to the rounds. */
   private static final long LATE_PAUSE_MILLIS = 4;
 
   /** Only the first replica gets lookups, so the others spread their merges over more time. */
@@ -33,7 +36,7 @@ final class PartitionMerges {
 
   private static final int WARM_PAGES = 512;
 
-  private final EventLoop loop;
+  private final DirectoryDisk disk;
   private final LocalPartitions store;
   private final int partition;
   private final DiskLedger ledger;
@@ -44,12 +47,12 @@ final class PartitionMerges {
       RunMerger merger, ForestFileId file, PagedFileWriter writer, Reservation room) {}
 
   PartitionMerges(
-      EventLoop loop,
+      DirectoryDisk disk,
       LocalPartitions store,
       int partition,
       DiskLedger ledger,
       BooleanSupplier getsLookups) {
-    this.loop = loop;
+    this.disk = disk;
     this.store = store;
     this.partition = partition;
     this.ledger = ledger;
@@ -87,7 +90,7 @@ final class PartitionMerges {
         inputs.add(new PagedFile(store.path(run), run));
       }
       var writer =
-          new PagedFileWriter(store.path(file), file, "merge", PagedFileWriter.Durability.SYNCED);
+          new PagedFileWriter(store.path(file), file, "merge", PagedFileWriter.Durability.WITHOUT_NAME);
       RunMerger merger =
           file.kind() == ForestFileId.Kind.NAMES
               ? new NameRunMerger(inputs, writer)
@@ -103,21 +106,41 @@ final class PartitionMerges {
   }
 
   private void step(Merge merge) {
+    run(
+        merge,
+        merge.merger()::step,
+        isCommitted -> {
+          if (isCommitted) {
+            store.name(merge.file(), merge.writer());
+            warmFilters(merge, 0);
+          } else {
+            merge.room().noteWritten(merge.writer().writtenBytes());
+            disk.directory().after(pauseMillis(merge.file()), () -> step(merge));
+          }
+        },
+        store::discard);
+  }
+
+  /** A step of a merge that has not ended, and that goes on only if it still has not. */
+  private <T> void run(
+      Merge merge, Supplier<T> step, Consumer<T> done, Consumer<CorruptPageException> damaged) {
     if (!running.contains(merge)) {
       return;
     }
-    try {
-      if (!merge.merger().step()) {
-        merge.room().noteWritten(merge.writer().writtenBytes());
-        loop.after(pauseMillis(merge.file()), () -> step(merge));
-        return;
-      }
-    } catch (CorruptPageException damage) {
-      store.discard(damage);
-      end(merge);
-      return;
-    }
-    warmFilters(merge, 0);
+    disk.run(
+        disk.bulk(),
+        step,
+        result -> {
+          if (running.contains(merge)) {
+            done.accept(result);
+          }
+        },
+        damage -> {
+          if (running.contains(merge)) {
+            damaged.accept(damage);
+            end(merge);
+          }
+        });
   }
 
   /** It halves each time that a sixteenth as many eras have retired as the merge covers. */
@@ -136,23 +159,33 @@ final class PartitionMerges {
     if (!running.contains(merge)) {
       return;
     }
-    try (var file = new PagedFile(store.path(merge.file()), merge.file())) {
-      long pagesLeft = getsLookups.getAsBoolean() ? SortedRun.filterPages(file) - firstPage : 0;
-      file.readPages(firstPage, Math.clamp(pagesLeft, 0, WARM_PAGES));
-      if (pagesLeft > WARM_PAGES) {
-        loop.after(LATE_PAUSE_MILLIS, () -> warmFilters(merge, firstPage + WARM_PAGES));
-        return;
-      }
-      store.add(merge.file());
-    } catch (CorruptPageException _) {
-      store.dropUnlisted(merge.file());
-    }
-    end(merge);
+    Path path = store.path(merge.file());
+    boolean isNeeded = getsLookups.getAsBoolean();
+    run(
+        merge,
+        () -> {
+          try (var file = new PagedFile(path, merge.file())) {
+            long pagesLeft = isNeeded ? SortedRun.filterPages(file) - firstPage : 0;
+            file.readPages(firstPage, Math.clamp(pagesLeft, 0, WARM_PAGES));
+            return pagesLeft;
+          }
+        },
+        pagesLeft -> {
+          if (pagesLeft > WARM_PAGES) {
+            disk.directory()
+                .after(LATE_PAUSE_MILLIS, () -> warmFilters(merge, firstPage + WARM_PAGES));
+          } else {
+            store.add(merge.file(), disk::delete);
+            end(merge);
+          }
+        },
+        _ -> store.dropUnlisted(merge.file()));
   }
 
   private void end(Merge merge) {
     running.remove(merge);
-    merge.merger().close();
+    merge.writer().deleteUnfinished();
+    disk.bulk().execute(merge.merger()::close);
     merge.room().close();
     store.endMerge(merge.file());
   }

@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
@@ -53,19 +54,15 @@ final class PartitionReplica {
   /** The partitions ask for a new stage in turn, within this share of the {@link EraSpread}. */
   private static final double TURNS_SHARE = 0.6;
 
-  private static final int SCRUB_PAGES = 512;
-  private static final int SCRUB_STEPS_AT_FULL_SIZE = 6_000;
-
   private final LoopRpc endpoint;
   private final LabelLookupClient directory;
   private final LocalPartitions store;
   private final int partition;
-  private final long scrubEveryMillis;
-  private final ScrubPace scrubPace;
+  private final DirectoryDisk disk;
   private final BooleanSupplier mayGrow;
   private final DiskLedger ledger;
   private final PartitionMerges merges;
-  private final Deque<ForestFileId> unscrubbed = new ArrayDeque<>();
+  private final PartitionScrub scrub;
   private final EraSpread spread = new EraSpread();
   private ForestGeneration generation;
   private @Nullable Fetch fetch;
@@ -81,23 +78,18 @@ final class PartitionReplica {
           FETCH_TIMEOUT_MILLIS / 2,
           this::isInALargeCluster);
 
-  private long scrubbedPages;
-  private long nextScrubMillis;
   private boolean retryIsDue;
   private boolean closed;
 
   /** A replica, or a node that has an export or a provisional file of that ring epoch. */
   private record Source(int node, @Nullable RingEpochId export) {}
 
-  /** A file that is being written, and the room that is reserved for the rest of it. */
-  private record Output(PagedFileWriter writer, Reservation room) {
-    void noteProgress() {
-      room.noteWritten(writer.writtenBytes());
-    }
-  }
+  /** A file that is being written on that loop, and the room that is reserved for the rest of it. */
+  private record Output(PagedFileWriter writer, EventLoop loop, Reservation room) {}
 
   PartitionReplica(
       LabelLookupClient directory,
+      DirectoryDisk disk,
       LocalPartitions store,
       ForestGeneration generation,
       int partition,
@@ -109,12 +101,11 @@ final class PartitionReplica {
     this.store = store;
     this.generation = generation;
     this.partition = partition;
-    this.scrubEveryMillis = scrubEvery.toMillis();
-    this.scrubPace = new ScrubPace(scrubEvery, SCRUB_STEPS_AT_FULL_SIZE);
+    this.disk = disk;
     this.mayGrow = mayGrow;
     this.ledger = ledger;
-    this.merges = new PartitionMerges(endpoint.loop(), store, partition, ledger, this::getsLookups);
-    this.nextScrubMillis = endpoint.loop().nowMillis() + ScrubSchedule.firstDelayMillis(scrubEvery);
+    this.merges = new PartitionMerges(disk, store, partition, ledger, this::getsLookups);
+    this.scrub = new PartitionScrub(disk, store, partition, scrubEvery);
     store.open(partition);
     follow();
     endpoint.loop().execute(this::tick);
@@ -170,6 +161,7 @@ final class PartitionReplica {
       fetch.close();
     }
     merges.close();
+    scrub.close();
     store.close(partition);
   }
 
@@ -179,7 +171,7 @@ final class PartitionReplica {
       if (mayGrow.getAsBoolean() && !postponesMerges()) {
         merges.startNext();
       }
-      scrub();
+      scrub.tick();
       // All replicas of a node wake together.
       long nowMillis = endpoint.loop().nowMillis();
       endpoint.loop().after(TICK_MILLIS - Math.floorMod(nowMillis, TICK_MILLIS), this::tick);
@@ -281,36 +273,6 @@ final class PartitionReplica {
     return directory.replicas(generation, partition).getFirst() == endpoint.self();
   }
 
-  private void scrub() {
-    if (unscrubbed.isEmpty() && endpoint.loop().nowMillis() >= nextScrubMillis) {
-      unscrubbed.addAll(store.get(partition, PartitionStore::files));
-      nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
-      scrubPace.beginPass(endpoint.loop().nowMillis());
-    }
-    if (!scrubPace.takeStep(endpoint.loop().nowMillis())) {
-      return;
-    }
-    for (int budget = SCRUB_PAGES; budget > 0 && !unscrubbed.isEmpty(); ) {
-      ForestFileId id = unscrubbed.element();
-      int pages = 0;
-      PageCache.evict(
-          store.path(id),
-          scrubbedPages * PagedFile.PAGE_BYTES,
-          (long) budget * PagedFile.PAGE_BYTES);
-      try (var file = new PagedFile(store.path(id), id)) {
-        pages = file.readPages(scrubbedPages, budget).length / PagedFile.PAGE_BYTES;
-      } catch (CorruptPageException damage) {
-        // The store ignores this for a file that a merge has replaced meanwhile.
-        store.discard(damage);
-      }
-      budget -= pages + 1;
-      scrubbedPages = pages == 0 ? 0 : scrubbedPages + pages;
-      if (pages == 0) {
-        unscrubbed.remove();
-      }
-    }
-  }
-
   /** Copies one file from one node. Files of one id may differ in bytes, so it never mixes two. */
   private final class Fetch {
     private final Source source;
@@ -358,7 +320,8 @@ final class PartitionReplica {
 
     void close() {
       if (output != null) {
-        output.writer().close();
+        output.writer().deleteUnfinished();
+        output.loop().execute(output.writer()::close);
         output.room().close();
       }
       fetch = null;
@@ -384,26 +347,48 @@ final class PartitionReplica {
         close();
         return;
       }
-      output.writer().writePages(pages, reply.bytes(), reply.bytes().length);
-      output.noteProgress();
-      pages += reply.bytes().length / PagedFile.PAGE_BYTES;
+      write(output, reply.bytes());
+    }
+
+    private void write(Output to, byte[] bytes) {
+      long first = pages;
+      pages += bytes.length / PagedFile.PAGE_BYTES;
+      boolean isLast = pages >= length;
+      disk.run(
+          to.loop(),
+          () -> {
+            to.writer().writePages(first, bytes, bytes.length);
+            if (isLast) {
+              to.writer().commit();
+            }
+            return to.writer().writtenBytes();
+          },
+          writtenBytes -> written(to, writtenBytes),
+          _ -> failed());
+    }
+
+    private void written(Output to, long writtenBytes) {
+      if (closed) {
+        return;
+      }
+      to.room().noteWritten(writtenBytes);
       if (pages < length) {
         request();
         return;
       }
-      commit(output);
+      add(to.writer());
       failedFetches = file.from() >= generation.directory().retired() ? 0 : failedFetches;
       close();
       startFetch();
     }
 
     /** The file may have been handed to this replica meanwhile. */
-    private void commit(Output finished) {
+    private void add(PagedFileWriter committed) {
       if (provisional == null) {
-        finished.writer().commit();
-        store.add(file);
+        store.name(file, committed);
+        store.add(file, disk::delete);
       } else if (!store.get(partition, files -> files.has(file))) {
-        finished.writer().commit();
+        committed.rename();
         store.add(provisional);
       }
     }
@@ -416,9 +401,12 @@ final class PartitionReplica {
           provisional == null
               ? store.path(file)
               : store.get(partition, files -> files.provisional().path(provisional));
-      Durability durability = provisional == null ? Durability.SYNCED : Durability.WITHOUT_NAME;
       return room.map(
-          reserved -> new Output(new PagedFileWriter(path, file, "fetch", durability), reserved));
+          reserved ->
+              new Output(
+                  new PagedFileWriter(path, file, "fetch", Durability.WITHOUT_NAME),
+                  disk.loopFor(generation, file),
+                  reserved));
     }
 
     private boolean followsOn(Pages reply) {

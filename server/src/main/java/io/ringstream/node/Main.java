@@ -141,6 +141,7 @@ public final class Main {
           () -> {
             AwaitedThreads.putFirst(awaited, loops.main());
             loops.directory().execute(ThreadPriorities::stepBack);
+            loops.bulk().execute(ThreadPriorities::stepBack);
           });
     }
     Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);

@@ -1,5 +1,8 @@
 package io.ringstream.directory;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +51,7 @@ final class DirectoryCluster implements AutoCloseable {
   private final ManualEventLoop clock = new ManualEventLoop();
   private final Map<Integer, RunningNode> running = new TreeMap<>();
   private ClusterMetadata metadata = TestMetadata.founding(NODES);
+  private @Nullable List<Runnable> stalled;
 
   DirectoryCluster(DirectoryAssignment directory) {
     commit(generation().with(directory));
@@ -74,6 +78,19 @@ final class DirectoryCluster implements AutoCloseable {
 
   void kill(int node) {
     running.remove(node);
+  }
+
+  /** From now on no node's bulk loop runs a task, as if each were in a very long sync. */
+  void stallBulkWork() {
+    stalled = new ArrayList<>();
+  }
+
+  /** Returns how many tasks had been waiting. */
+  int resumeBulkWork() {
+    List<Runnable> waiting = requireNonNull(stalled);
+    stalled = null;
+    waiting.forEach(Runnable::run);
+    return waiting.size();
   }
 
   void runFor(long millis) {
@@ -104,6 +121,33 @@ final class DirectoryCluster implements AutoCloseable {
     disk.close();
   }
 
+  private final class BulkLoop implements EventLoop {
+    private final EventLoop node;
+
+    BulkLoop(EventLoop node) {
+      this.node = node;
+    }
+
+    @Override
+    public long nowMillis() {
+      return node.nowMillis();
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      if (stalled == null) {
+        node.after(millis, task);
+      } else {
+        stalled.add(() -> node.after(millis, task));
+      }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      after(0, task);
+    }
+  }
+
   /** Once it is killed, it runs no task and gets no request. */
   private final class RunningNode implements Rpc, EventLoop {
     final int node;
@@ -124,7 +168,7 @@ final class DirectoryCluster implements AutoCloseable {
                   Duration.ZERO,
                   Duration.ofSeconds(5)),
               this,
-              EventLoops.named(_ -> this),
+              EventLoops.named(name -> name.equals("bulk") ? new BulkLoop(this) : this),
               metadataCache,
               new ForestMemoryLimits(10, 0, 0, 10),
               () -> new NodeReport.Disk(0, false),

@@ -75,7 +75,7 @@ class LocalPartitionsTest {
     while (store.get(partition, PartitionStore::completeStages) < stages) {
       ForestFileId file = store.get(partition, PartitionStore::firstMissing);
       Files.copy(exports.resolve(file.exportName()), path(file));
-      store.add(file);
+      store.add(file, ForestFolders::delete);
     }
   }
 
@@ -98,7 +98,7 @@ class LocalPartitionsTest {
             : new DirectoryRunMerger(inputs, output)) {
       while (!merge.step()) {}
     }
-    store.add(id);
+    store.add(id, ForestFolders::delete);
     store.endMerge(id);
   }
 

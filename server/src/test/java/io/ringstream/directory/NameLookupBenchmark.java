@@ -96,7 +96,7 @@ final class NameLookupBenchmark {
       }
       run.commit();
     }
-    store.add(id);
+    store.add(id, ForestFolders::delete);
   }
 
   private static long low(int name, int names) {

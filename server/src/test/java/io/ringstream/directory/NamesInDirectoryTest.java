@@ -76,6 +76,51 @@ class NamesInDirectoryTest {
   }
 
   @Test
+  void erasAreCopiedWhileMergesAndTheFillingOfANodeWaitForTheDisk() {
+    retire(seal(0));
+    cluster.stallBulkWork();
+    cluster.kill(2);
+    DurableFiles.deleteTree(cluster.data(2));
+    cluster.start(2);
+
+    for (int stage = 1; stage < 18; stage++) {
+      retire(seal(stage % 2));
+    }
+
+    assertHasExactlyTheRetiredNames(0);
+    assertHasExactlyTheRetiredNames(1);
+    assertThat(files(0)).as("no merge has ended").doesNotContain("1-5.names", "1-17.names");
+    assertThat(files(2)).as("no part of the base was copied").isEmpty();
+
+    assertThat(cluster.resumeBulkWork()).isPositive();
+    cluster.runFor(7_000);
+
+    assertHasExactlyTheRetiredNames(2);
+    assertThat(files(0)).contains("1-17.names");
+  }
+
+  @Test
+  void aPartitionThatLeavesAndReturnsAmidItsBulkWorkGetsWholeFiles() {
+    retire(seal(0));
+    cluster.stallBulkWork();
+    for (int stage = 1; stage < 6; stage++) {
+      retire(seal(0));
+    }
+    assertThat(files(0)).as("a merge has begun").anyMatch(name -> name.contains("merge"));
+
+    for (List<Integer> replicas : List.of(List.of(1, 2), List.of(0, 1, 2))) {
+      ForestGeneration generation = cluster.generation();
+      cluster.commit(generation.with(generation.directory().withReplicas(0, replicas)));
+      cluster.runFor(500);
+    }
+    cluster.resumeBulkWork();
+    cluster.runFor(7_000);
+
+    assertHasExactlyTheRetiredNames(0);
+    assertThat(files(0)).contains("1-5.names").noneMatch(name -> name.contains("merge"));
+  }
+
+  @Test
   void aBaseAnswersLookupsOfLabelsLikeARetiredStage() {
     retire(seal(2));
     retire(seal(2));

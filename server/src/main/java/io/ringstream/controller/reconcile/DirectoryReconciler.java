@@ -134,6 +134,7 @@ public final class DirectoryReconciler {
       }
     }
     if (directory.equals(unmoved)
+        && mayMoveByChoice(unmoved)
         && metadata.membership().workers().stream().allMatch(liveness::isReady)
         && liveness.hasAllReplicas(generation)) {
       directory = balanced(metadata, generation.with(unmoved), room);
@@ -316,12 +317,19 @@ public final class DirectoryReconciler {
             .zones()
             .spreadingMove(replicas, joiners, byLoad(generation.directory()))
             .orElse(null);
-    // A build's outputs are on the replicas, and none of them counts as lacking the base yet.
-    if (move == null || generation.directory().awaitsBase()) {
+    if (move == null || !mayMoveByChoice(generation.directory())) {
       return replicas;
     }
     room.get().assign(move.to(), generation, partition);
     return moved(generation, partition, move.from(), move.to());
+  }
+
+  /**
+   * A build's outputs are on the replicas, and none of them counts as lacking the base yet. So the
+   * replica that a move replaces would go at once, and the build would repeat its work.
+   */
+  private static boolean mayMoveByChoice(DirectoryAssignment directory) {
+    return !directory.awaitsBase();
   }
 
   /** Moves one replica from the fullest node to the emptiest that the zones allow. */

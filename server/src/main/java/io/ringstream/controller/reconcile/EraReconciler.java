@@ -1,5 +1,7 @@
 package io.ringstream.controller.reconcile;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.state.ChangeFeed;
@@ -33,11 +35,15 @@ final class EraReconciler {
   /** A move replays at least what arrives while an era retires. */
   private static final long BALANCE_MAX_RETIRING_MILLIS = 2_500;
 
+  private static final long LONG_WAIT_MILLIS = 500;
+
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final HomePlacer placer;
   private final LongSupplier clock;
+
+  private final Map<Long, Long> awaitsFeedSinceMillis = new HashMap<>();
 
   /** When the serving generation last had no sealed era left to retire. */
   private long allRetiredMillis;
@@ -69,15 +75,18 @@ final class EraReconciler {
     int sealed = generation.directory().sealed();
     int retired = generation.directory().retired();
     ChangeFeed feed = pendingState.feeds().get(generation.forestId());
+    boolean awaitsFeed = false;
     for (RingCheckpoint end : ringProgress.eras(generation).ends()) {
       sealed = Math.max(sealed, end.firstStage());
-      if (end.firstStage() > retired
-          && end.firstStage() <= stored
-          && (feed == null || !feed.lacks(generation, end.positions()))) {
-        retired = end.firstStage();
-        pendingState.save(generation, end);
+      if (end.firstStage() > retired && end.firstStage() <= stored) {
+        awaitsFeed = feed != null && feed.lacks(generation, end.positions());
+        if (!awaitsFeed) {
+          retired = end.firstStage();
+          pendingState.save(generation, end);
+        }
       }
     }
+    noteWaitForFeed(metadata, generation, awaitsFeed);
     ForestGeneration next =
         withReportedLineup(generation).with(generation.directory().withSealed(sealed));
     next = next.with(directory.reconcile(metadata, next, retired));
@@ -94,6 +103,22 @@ final class EraReconciler {
       pendingState.revise(metadata.with(next));
     }
     return next;
+  }
+
+  private void noteWaitForFeed(
+      ClusterMetadata metadata, ForestGeneration generation, boolean awaitsFeed) {
+    if (awaitsFeed) {
+      awaitsFeedSinceMillis.keySet().removeIf(id -> metadata.forests().generation(id).isEmpty());
+      awaitsFeedSinceMillis.putIfAbsent(generation.id(), clock.getAsLong());
+      return;
+    }
+    Long sinceMillis = awaitsFeedSinceMillis.remove(generation.id());
+    if (sinceMillis != null && clock.getAsLong() - sinceMillis >= LONG_WAIT_MILLIS) {
+      LOG.info(
+          "A stored era of generation {} waited {} ms for the feed of changes",
+          generation.id(),
+          clock.getAsLong() - sinceMillis);
+    }
   }
 
   /** It must enter the metadata with the ends of eras, since it says who writes their runs. */

@@ -34,11 +34,15 @@ public final class PagedFileWriter implements AutoCloseable {
   private long pages = 1;
   private long writtenBytes;
   private long unsyncedBytes;
+  private boolean hasTemporaryName = true;
 
   /** Whether the finished file must survive a power loss. */
   public enum Durability {
     SYNCED,
-    /** Its bytes are synced. The caller syncs the folder, once for several files. */
+    /**
+     * Its bytes are synced, but it keeps its temporary name. The caller calls {@link
+     * PagedFileWriter#rename} and syncs the folder, so another thread may do the writing.
+     */
     WITHOUT_NAME,
     TRANSIENT
   }
@@ -83,20 +87,47 @@ public final class PagedFileWriter implements AutoCloseable {
     pages = Math.max(pages, first + length / PagedFile.PAGE_BYTES);
   }
 
-  /** Gives the file its name. Every page, the header included, must have been written. */
+  /** Finishes the file. Every page, the header included, must have been written. */
   public void commit() {
     try {
       if (durability != Durability.TRANSIENT) {
         FileIo.sync(channel, false);
       }
       channel.close();
-      Files.move(
-          temporary, path, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    if (durability != Durability.WITHOUT_NAME) {
+      rename();
+    }
     if (durability == Durability.SYNCED) {
       DurableFiles.syncDirectory(requireNonNull(path.getParent()));
+    }
+  }
+
+  /** Gives a committed file its name. */
+  public void rename() {
+    try {
+      Files.move(
+          temporary, path, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+      hasTemporaryName = false;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Deletes the file unless it has its name, even while another thread writes it. A later writer may
+   * then use the same path, before this one is closed.
+   */
+  public void deleteUnfinished() {
+    try {
+      if (hasTemporaryName) {
+        Files.deleteIfExists(temporary);
+        hasTemporaryName = false;
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -104,10 +135,10 @@ public final class PagedFileWriter implements AutoCloseable {
   public void close() {
     try {
       channel.close();
-      Files.deleteIfExists(temporary);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    deleteUnfinished();
   }
 
   /** Starts to write at a payload offset that is the beginning of a page. */

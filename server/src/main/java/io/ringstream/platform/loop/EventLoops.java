@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * @param ring this node's stages, and the head if it has it
  * @param feed reading fresh links for the ring, and links for answers
  * @param scan reading history, for a ring that catches up and for dry runs
- * @param directory fetching, merging and scrubbing the files of the forest
+ * @param directory looking after the files of the forest, and writing and copying the newest eras
+ * @param bulk copying, merging and scrubbing the forest's other files
  * @param maintenance whatever waits for the disk
  * @param query questions about the stored links
  * @param index building the index of the links
@@ -29,6 +30,7 @@ public record EventLoops(
     EventLoop feed,
     EventLoop scan,
     EventLoop directory,
+    EventLoop bulk,
     EventLoop maintenance,
     EventLoop query,
     EventLoop index,
@@ -72,6 +74,7 @@ public record EventLoops(
         feed,
         newLoop.apply(SCAN),
         newLoop.apply(DIRECTORY),
+        newLoop.apply("bulk"),
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),
@@ -84,7 +87,7 @@ public record EventLoops(
   }
 
   public List<EventLoop> besidesMain() {
-    return Stream.of(ring, feed, scan, directory, maintenance, query, index, compiler, build, home)
+    return Stream.of(ring, feed, scan, directory, bulk, maintenance, query, index, compiler, build, home)
         .distinct()
         .toList();
   }

@@ -30,10 +30,17 @@ public record RingTimeline(Counters counters) {
   public void declareMetrics(int self) {
     counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
     counters.add(Metric.ROUNDS_REPEATED_TOTAL, 0);
+    counters.add(Metric.ERA_WAIT_SECONDS_TOTAL, Duration.ZERO);
     counters.add(Metric.ROUNDS_HELD_UP_TOTAL, 0, self);
     counters.add(Metric.ROUNDS_HELD_UP_SECONDS_TOTAL, Duration.ZERO, self);
     counters.declareHistogram(Metric.ROUND_PHASE_SECONDS, Phase.ROUND);
     counters.declareHistogram(Metric.QUESTION_PHASE_SECONDS, Phase.READ);
+  }
+
+  void waited(long millis, RoundPlanner.Wait wait) {
+    if (wait == RoundPlanner.Wait.ERA) {
+      counters.add(Metric.ERA_WAIT_SECONDS_TOTAL, Duration.ofMillis(millis));
+    }
   }
 
   void roundEnded(RoundTimes round) {

@@ -174,6 +174,7 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
   void pull(long freeBytes, boolean answersQuestions, int retired) {
     long now = context.loop().nowMillis();
     log.waited(now - lastPullMillis, planner.waitsFor());
+    new RingTimeline(context.counters()).waited(now - lastPullMillis, planner.waitsFor());
     lastPullMillis = now;
     if (switcher.advance(retired)) {
       planner.endEraEarly();

@@ -177,6 +177,18 @@ class DirectoryReconcilerTest {
     assertThat(directory.awaitsBase()).isFalse();
   }
 
+  @Test
+  void noPartitionMovesToAnEmptyNodeUntilTheBaseIsStored() {
+    List<List<Integer>> uneven = List.of(List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2));
+    directory = new DirectoryAssignment(uneven, 0, 0).withBase(ForestBase.unbuilt(new long[] {7}));
+    metadata = metadata.with(metadata.forests().serving().with(directory));
+    report(0, 0, 0, 0);
+    assertThat(reconcile().partitions()).isEqualTo(uneven);
+
+    directory = new DirectoryAssignment(uneven, 0, 0);
+    assertThat(reconcile().partitions()).anyMatch(replicas -> replicas.contains(3));
+  }
+
   private DirectoryAssignment reconcile() {
     directory = reconciler.reconcile(metadata, metadata.forests().serving().with(directory));
     return directory;
