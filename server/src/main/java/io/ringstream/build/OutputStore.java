@@ -95,7 +95,10 @@ final class OutputStore {
       return;
     }
     manifests.keySet().removeIf(id -> !wanted.contains(id.generation()));
-    ForestFolders.retain(root, wanted.stream().map(this::folderOf).collect(Collectors.toSet()), DurableFiles::deleteTree);
+    ForestFolders.retain(
+        root,
+        wanted.stream().map(this::folderOf).collect(Collectors.toSet()),
+        DurableFiles::deleteTree);
     if (generations == null) {
       ForestFolders.list(root).forEach(build -> ForestFolders.list(build).forEach(this::load));
     }

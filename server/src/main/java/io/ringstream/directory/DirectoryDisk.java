@@ -64,7 +64,9 @@ record DirectoryDisk(EventLoop directory, EventLoop bulk) {
     freeingLater(root, () -> DurableFiles.deleteTree(root));
   }
 
-  /** Freeing a file's blocks is the slow part of deleting it, and waits until the file is closed. */
+  /**
+   * Freeing a file's blocks is the slow part of deleting it, and waits until the file is closed.
+   */
   private void freeingLater(Path root, Runnable deletion) {
     List<FileChannel> held = new ArrayList<>();
     if (Files.exists(root)) {

@@ -1,6 +1,5 @@
 package io.ringstream.directory;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -410,7 +410,8 @@ public final class DirectoryServer {
     }
     ForestFolders.retain(
         folders.forest(),
-        generations.stream().map(folders::generation).collect(Collectors.toSet()), diskLoops::deleteTree);
+        generations.stream().map(folders::generation).collect(Collectors.toSet()),
+        diskLoops::deleteTree);
     for (long generation : generations) {
       Path folder = folders.generation(generation);
       DurableFiles.createDirectories(folder);
@@ -419,7 +420,8 @@ public final class DirectoryServer {
           wanted.stream()
               .filter(id -> id.generation() == generation)
               .map(id -> folder.resolve(Integer.toString(id.partition())))
-              .collect(Collectors.toSet()), diskLoops::deleteTree);
+              .collect(Collectors.toSet()),
+          diskLoops::deleteTree);
     }
     generationsOnDisk = generations;
   }

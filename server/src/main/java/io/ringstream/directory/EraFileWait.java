@@ -1,7 +1,5 @@
 package io.ringstream.directory;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.forest.file.ForestFileId;
@@ -19,7 +17,9 @@ import java.util.function.Function;
  * replica would ask again and again, and keep the builder from writing what they all wait for.
  */
 record EraFileWait(
-    LoopRpc endpoint, MetadataCache metadataCache, Function<ReadPages, CompletableFuture<Pages>> reader) {
+    LoopRpc endpoint,
+    MetadataCache metadataCache,
+    Function<ReadPages, CompletableFuture<Pages>> reader) {
   private static final long LOOK_EVERY_MILLIS = 40;
   private static final long MAX_WAIT_MILLIS = EraSpread.MAX_MILLIS + 1_000;
 

@@ -1,9 +1,7 @@
 package io.ringstream.directory;
 
-import java.util.function.Consumer;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**

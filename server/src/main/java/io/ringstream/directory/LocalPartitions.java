@@ -1,6 +1,5 @@
 package io.ringstream.directory;
 
-import io.ringstream.forest.file.PagedFileWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
@@ -12,6 +11,7 @@ import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.ForestLayout;
+import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.SyncGuard;
@@ -162,7 +162,9 @@ final class LocalPartitions {
     replaced.forEach(deleter);
   }
 
-  /** Gives a committed file a name that outlasts a power cut. Only the directory's loop may call. */
+  /**
+   * Gives a committed file a name that outlasts a power cut. Only the directory's loop may call.
+   */
   void name(ForestFileId file, PagedFileWriter committed) {
     committed.rename();
     DurableFiles.syncDirectory(folderOf(file.partition()));

@@ -1,8 +1,5 @@
 package io.ringstream.directory;
 
-import java.nio.file.Path;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.NameRunMerger;
 import io.ringstream.forest.RunMerger;
@@ -14,11 +11,13 @@ import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
-import io.ringstream.platform.loop.EventLoop;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Merges the runs of one replica of a partition, in steps on the bulk loop. */
 final class PartitionMerges {
@@ -90,7 +89,8 @@ final class PartitionMerges {
         inputs.add(new PagedFile(store.path(run), run));
       }
       var writer =
-          new PagedFileWriter(store.path(file), file, "merge", PagedFileWriter.Durability.WITHOUT_NAME);
+          new PagedFileWriter(
+              store.path(file), file, "merge", PagedFileWriter.Durability.WITHOUT_NAME);
       RunMerger merger =
           file.kind() == ForestFileId.Kind.NAMES
               ? new NameRunMerger(inputs, writer)

@@ -1,6 +1,5 @@
 package io.ringstream.directory;
 
-import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
@@ -15,16 +14,12 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
-import io.ringstream.platform.loop.ScrubPace;
-import io.ringstream.platform.loop.ScrubSchedule;
-import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.ReplySize;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -84,7 +79,9 @@ final class PartitionReplica {
   /** A replica, or a node that has an export or a provisional file of that ring epoch. */
   private record Source(int node, @Nullable RingEpochId export) {}
 
-  /** A file that is being written on that loop, and the room that is reserved for the rest of it. */
+  /**
+   * A file that is being written on that loop, and the room that is reserved for the rest of it.
+   */
   private record Output(PagedFileWriter writer, EventLoop loop, Reservation room) {}
 
   PartitionReplica(

@@ -144,7 +144,14 @@ class PartitionReplicaTest {
         new LabelLookupClient(
             new LoopRpc(peers, loop), TestMetadata.metadataCache(folder, metadata), true);
     return new PartitionReplica(
-        lookups, new DirectoryDisk(loop, loop), store, generation, 0, Duration.ofSeconds(1), () -> mayGrow, ledger);
+        lookups,
+        new DirectoryDisk(loop, loop),
+        store,
+        generation,
+        0,
+        Duration.ofSeconds(1),
+        () -> mayGrow,
+        ledger);
   }
 
   private void export(long generation, int stages) throws IOException {

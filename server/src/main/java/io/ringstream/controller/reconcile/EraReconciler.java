@@ -1,7 +1,5 @@
 package io.ringstream.controller.reconcile;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.state.ChangeFeed;
@@ -16,7 +14,9 @@ import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.platform.rpc.RpcException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;

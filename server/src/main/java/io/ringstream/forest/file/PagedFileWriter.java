@@ -117,8 +117,8 @@ public final class PagedFileWriter implements AutoCloseable {
   }
 
   /**
-   * Deletes the file unless it has its name, even while another thread writes it. A later writer may
-   * then use the same path, before this one is closed.
+   * Deletes the file unless it has its name, even while another thread writes it. A later writer
+   * may then use the same path, before this one is closed.
    */
   public void deleteUnfinished() {
     try {

@@ -87,7 +87,8 @@ public record EventLoops(
   }
 
   public List<EventLoop> besidesMain() {
-    return Stream.of(ring, feed, scan, directory, bulk, maintenance, query, index, compiler, build, home)
+    return Stream.of(
+            ring, feed, scan, directory, bulk, maintenance, query, index, compiler, build, home)
         .distinct()
         .toList();
   }

@@ -34,7 +34,8 @@ public enum Metric {
   ROUNDS_REPEATED_TOTAL("Rounds that this node's heads have begun again without a late node."),
   ROUNDS_HELD_UP_TOTAL("Those rounds, by the node for which they waited last.", "node"),
   ROUNDS_HELD_UP_SECONDS_TOTAL("How long they waited for that node alone.", "node"),
-  ERA_WAIT_SECONDS_TOTAL("How long the rounds of this node's heads waited for eras to end or retire."),
+  ERA_WAIT_SECONDS_TOTAL(
+      "How long the rounds of this node's heads waited for eras to end or retire."),
   INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),
   PRODUCER_FILL_RATIO(
       "The share of its limit of producer names that this node's fullest shard has used."),

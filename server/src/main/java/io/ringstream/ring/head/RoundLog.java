@@ -57,7 +57,8 @@ final class RoundLog {
     if (nowMillis - sinceMillis < EVERY_MILLIS) {
       return this;
     }
-    if (links >= MIN_LINKS || Math.max(roundMillis / rounds, eraWaitMillis + ringWaitMillis) >= SLOW_ROUND_MILLIS) {
+    if (links >= MIN_LINKS
+        || Math.max(roundMillis / rounds, eraWaitMillis + ringWaitMillis) >= SLOW_ROUND_MILLIS) {
       LOG.info(
           "Rounds of generation {}, now in era {}: {} links in {} ms, as {} rounds, {} windows, {} requests, {} blocks and {} bytes."
               + " A round took {} ms: {} to claim, {} to bind and {} to resolve. In all they waited {} ms for eras to end or retire, and {} for the ring.",
