@@ -41,5 +41,5 @@ The first was found by `AcceptedGapIT`, and the others by reading.
 ## What was not built
 
 - [Telling a lost batch from a kept one](bugs/lost-batches-are-too-old-to-send-again.md) once its producer has gone on by 64 sequences.
-- A survivor that has a snapshot but still lacks the links before it has a second kind of gap. Filling that with vacant positions needs all replicas to agree that no disk will bring the links back.
+- A survivor that has a snapshot but still lacks the links before it has a second kind of gap. [That has since been built](bugs/no-gap-was-offered-for-unfetched-links.md).
 - The bits that stop a watch from repeating an alert are not cleared. A cut clears them after a check in both forests, and here the old forest may never answer again.

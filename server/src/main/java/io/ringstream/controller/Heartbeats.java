@@ -103,7 +103,8 @@ final class Heartbeats {
         readiness.catchingUp().isEmpty() ? null : readiness.catchingUp(),
         hasNews(beat, state) && takesChanges
             ? publisher.newsFor(beat.metadataCopy(), state.metadata(), mark.tenure())
-            : null);
+            : null,
+        readiness.unheard().isEmpty() ? null : readiness.unheard());
   }
 
   /** Records the members' zones, and which are stopping. A member not yet heard stays as it was. */
@@ -159,10 +160,16 @@ final class Heartbeats {
         liveness.nodeReport(node).ifPresent(report -> catchingUp.put(node, completeGroups(report)));
       }
     }
-    var next = new Readiness(Set.copyOf(ready), Map.copyOf(catchingUp));
+    Set<Integer> unheard =
+        metadata.membership().memberIds().stream()
+            .filter(_ -> metadata.featureLevel() >= FeatureLevels.FOURTH)
+            .filter(node -> !liveness.isUp(node) && !liveness.isDown(node))
+            .filter(node -> !liveness.isSilentFor(node, NodeLiveness.QUIET_MILLIS))
+            .collect(Collectors.toUnmodifiableSet());
+    var next = new Readiness(Set.copyOf(ready), Map.copyOf(catchingUp), unheard);
     hasLostNode |=
         metadata.membership().memberIds().stream()
-            .anyMatch(node -> readiness.isUp(node) && !next.isUp(node));
+            .anyMatch(node -> readiness.mayBeUp(node) && !next.mayBeUp(node));
     readiness = next;
   }
 

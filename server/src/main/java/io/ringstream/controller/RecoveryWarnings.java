@@ -34,6 +34,7 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
                         .orElse(
                             "Shard %d has lost acknowledged links on all its replicas, and takes no more: bring back one of its disks, or restore a backup."
                                 .formatted(shard))));
+    shards().forEach(shard -> offerOfHole(shard).ifPresent(warnings::add));
     shards().forEach(shard -> whyLeaderless(shard).ifPresent(warnings::add));
     for (int node : metadata().membership().memberIds()) {
       if (liveness.isDown(node) || metadata().membership().draining().contains(node)) {
@@ -71,6 +72,19 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
     return !isAShardStuck()
         && shards().noneMatch(room::isFull)
         && metadata().membership().memberIds().stream().noneMatch(room::isAllPromised);
+  }
+
+  String outlookForAnswers() {
+    if (isAShardStuck()) {
+      return " Answers may wait until every shard has a leader.";
+    }
+    return shards().anyMatch(shard -> offerOfHole(shard).isPresent())
+        ? " Answers may wait until the lost links are back or given up."
+        : " Answers will be back by themselves.";
+  }
+
+  private Optional<String> offerOfHole(int shard) {
+    return new GapAcceptance(liveness).offerOfHole(state, shard);
   }
 
   boolean isAShardStuck() {

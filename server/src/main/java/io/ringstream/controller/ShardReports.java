@@ -92,7 +92,12 @@ final class ShardReports {
     }
     if (progressFence.admits(report)) {
       reported.set(shard, reported.get(shard).with(report));
-      liveness.lagging().note(shard, Objects.requireNonNullElse(report.behind(), List.of()));
+      liveness
+          .lagging()
+          .note(
+              shard,
+              Objects.requireNonNullElse(report.behind(), List.of()),
+              Objects.requireNonNullElse(report.incomplete(), List.of()));
     }
     FencingToken token = progressFence.tokenOf(shard);
     liveness.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);

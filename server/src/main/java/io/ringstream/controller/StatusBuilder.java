@@ -139,8 +139,7 @@ record StatusBuilder(
     int replicas =
         (int)
             members.stream()
-                .filter(node -> liveness.hasCompleteReplica(node, shard))
-                .filter(node -> !liveness.lagging().of(shard).contains(node))
+                .filter(node -> liveness.isFullCopy(state.metadata(), shard, node))
                 .count();
     return new Status.Shard(
         shard, members, liveness.leaderOf(state.metadata(), shard).orElse(null), replicas);
@@ -265,12 +264,7 @@ record StatusBuilder(
       warnings.add(
           "The forest does not fit on the disks, so fresh answers wait: give the disks more room, or order a cut that keeps far fewer entities.");
     } else if (ring.state() == Status.RingState.RECOVERING) {
-      warnings.add(
-          "The ring is recovering."
-              + saving
-              + (recovery.isAShardStuck()
-                  ? " Answers may wait until every shard has a leader."
-                  : " Answers will be back by themselves."));
+      warnings.add("The ring is recovering." + saving + recovery.outlookForAnswers());
     }
     return warnings;
   }

@@ -11,14 +11,20 @@ import java.util.Set;
  * @param ready those whose replicas are all complete
  * @param catchingUp each of the others, with the groups in which its replica is complete. After a
  *     loss all members may be here, since each takes on a new replica.
+ * @param unheard those of which a new controller knows nothing yet
  */
-public record Readiness(Set<Integer> ready, Map<Integer, Set<Integer>> catchingUp) {
+public record Readiness(
+    Set<Integer> ready, Map<Integer, Set<Integer>> catchingUp, Set<Integer> unheard) {
   public static Readiness of(Set<Integer> ready) {
-    return new Readiness(ready, Map.of());
+    return new Readiness(ready, Map.of(), Set.of());
   }
 
   public boolean isUp(int node) {
     return ready.contains(node) || catchingUp.containsKey(node);
+  }
+
+  public boolean mayBeUp(int node) {
+    return isUp(node) || unheard.contains(node);
   }
 
   /** Whether that node, which must hold a replica of that group, has caught up in it. */

@@ -29,19 +29,24 @@ public record ShardEpoch(
 
   /**
    * The epoch that goes on without that gap. It has no floor of its own, since any snapshot of an
-   * earlier epoch may hold lost links. It vouches for nobody, so the best log of all wins.
+   * earlier epoch may hold lost links. It vouches for nobody, so the best log of all wins. A hole
+   * is only listed.
    */
   public ShardEpoch after(ShardGap gap) {
-    return new ShardEpoch(
-        gap.epoch(),
-        LogEntryId.NONE,
-        List.of(),
-        Stream.concat(gaps.stream(), Stream.of(gap)).toList());
+    List<ShardGap> all = Stream.concat(gaps.stream(), Stream.of(gap)).toList();
+    return gap.beginsEpoch()
+        ? new ShardEpoch(gap.epoch(), LogEntryId.NONE, List.of(), all)
+        : new ShardEpoch(number, floor, vouchedFor, all);
+  }
+
+  /** See {@link ShardGap#hole}. */
+  public List<ShardGap> holes() {
+    return gaps.isEmpty() ? gaps : gaps.stream().filter(gap -> !gap.beginsEpoch()).toList();
   }
 
   /** The gap with which this epoch began, if it began with one. */
   public Optional<ShardGap> firstGap() {
-    return gaps.stream().filter(gap -> gap.epoch() == number).findFirst();
+    return gaps.stream().filter(gap -> gap.beginsEpoch() && gap.epoch() == number).findFirst();
   }
 
   /** The same, as long as the entry that was last acknowledged is one from before it. */

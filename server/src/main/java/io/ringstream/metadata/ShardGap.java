@@ -5,7 +5,7 @@ import io.ringstream.platform.raft.LogEntryId;
 /**
  * Acknowledged positions of a shard that no replica is known to have.
  *
- * @param epoch the shard's epoch that goes on without them
+ * @param epoch the shard's epoch that goes on without them, or 0 for a {@linkplain #hole hole}
  * @param from the best replica had applied the positions before this one. Its log may hold more,
  *     and those are kept. Its last ones may be links that were never acknowledged.
  * @param to how far the shard had acknowledged. New links get the positions from here on.
@@ -13,6 +13,18 @@ import io.ringstream.platform.raft.LogEntryId;
  * @param watermark the first at which the lost links do not count
  */
 public record ShardGap(int shard, int epoch, long from, long to, LogEntryId kept, long watermark) {
+  /**
+   * Links that every replica lacks though its log has gone past them. The log needs no new epoch,
+   * and exactly these positions become vacant.
+   */
+  public static ShardGap hole(int shard, long from, long to, long watermark) {
+    return new ShardGap(shard, 0, from, to, LogEntryId.NONE, watermark);
+  }
+
+  public boolean beginsEpoch() {
+    return epoch > 0;
+  }
+
   /** What an admin states to accept this loss and no other. */
   public String name() {
     return epoch + "-" + from + "-" + to;

@@ -10,6 +10,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.ShardEpoch;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
@@ -96,7 +97,6 @@ public final class LocalShardReplicas {
     final TokenRateLimiter rates = new TokenRateLimiter();
     RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
     volatile @Nullable ReplicaMaintenance maintenance;
-    @Nullable ProducerMaintenance producerMaintenance;
     @Nullable ShardLeader shardLeader;
     boolean hasIndexer;
     int leaderlessTicks;
@@ -250,14 +250,21 @@ public final class LocalShardReplicas {
       Replica replica,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
     ShardStateMachine machine = taken.machine();
-    boolean lost =
-        replica.producerMaintenance != null && replica.producerMaintenance.isLostEverywhere();
-    return NodeReport.ReplicaStatus.of(
-            shard,
-            taken.log(),
-            readiness.canServeAll(shard, machine) && (machine.archive().isComplete() || lost))
-        .with(new NodeReport.Producers(producerFillOf(machine), lost))
-        .withUnindexed(unindexedLinksOf(machine));
+    var status =
+        NodeReport.ReplicaStatus.of(
+                shard,
+                taken.log(),
+                readiness.canServeAll(shard, machine) && !machine.archive().awaitsFiles())
+            .with(
+                new NodeReport.Producers(
+                    producerFillOf(machine), machine.archive().isLostEverywhere()))
+            .withUnindexed(unindexedLinksOf(machine));
+    ReplicaMaintenance upkeep = replica.maintenance;
+    return controller.featureLevel() < FeatureLevels.FOURTH
+        ? status
+        : status.withShortfalls(
+            Optional.ofNullable(replica.shardLeader).map(ShardLeader::uncounted).orElse(List.of()),
+            upkeep == null ? null : upkeep.stuckOn());
   }
 
   private LeaverLoans loans(int shard) {
@@ -268,11 +275,11 @@ public final class LocalShardReplicas {
         .loans();
   }
 
-  private ProducerMaintenance maintainProducers(
+  private void maintainProducers(
       int shard,
       Replica replica,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
-    return new ProducerMaintenance(
+    new ProducerMaintenance(
         new ProducerMaintenance.Node(
             maintenance,
             metadataCache::metadata,
@@ -362,6 +369,9 @@ public final class LocalShardReplicas {
         .taken()
         .ifPresent(
             taken -> {
+              if (controller.featureLevel() >= FeatureLevels.FOURTH) {
+                taken.machine().tellLeaderOfSkippedData();
+              }
               reconfigure(shard, placement, taken.log());
               applyAcknowledged(shard, replica, taken);
               if (replica.maintained != taken) {
@@ -380,7 +390,7 @@ public final class LocalShardReplicas {
                         indexSettings(),
                         ledger,
                         migrations);
-                replica.producerMaintenance = maintainProducers(shard, replica, taken);
+                maintainProducers(shard, replica, taken);
                 replica.hasIndexer = false;
               }
               // The migration can add links to a span, which an indexer would not notice.
@@ -596,16 +606,20 @@ public final class LocalShardReplicas {
   private ShardStateMachine machine(int shard) {
     return machine(
         shard,
-        log ->
-            log.isReadableIn(
-                metadataCache.metadata().placements().placement(shard).epoch().number()));
+        taken ->
+            taken
+                    .log()
+                    .isReadableIn(
+                        metadataCache.metadata().placements().placement(shard).epoch().number())
+                && !readiness.mayHaveGivenUpLinks(shard, taken.machine()));
   }
 
-  private ShardStateMachine machine(int shard, Predicate<ReplicatedLog<?>> isUsable) {
+  private ShardStateMachine machine(
+      int shard, Predicate<RaftReplicaHandle.Open<?, ShardStateMachine>> isUsable) {
     return Optional.ofNullable(replicas.get(shard))
         .filter(_ -> !controller.isRemoved())
         .flatMap(replica -> replica.replicaHandle.taken())
-        .filter(taken -> isUsable.test(taken.log()))
+        .filter(isUsable)
         .map(RaftReplicaHandle.Open::machine)
         .filter(replica -> !readiness.missedTheMigration(shard, replica))
         .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard));

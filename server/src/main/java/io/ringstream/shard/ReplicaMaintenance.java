@@ -57,6 +57,7 @@ final class ReplicaMaintenance {
   private final LinkStore store;
   private final SetAsideLinks setAside;
   private final LeaverLoans loans;
+  private final ReplicaHoles holes;
   private final ReplicaMigration migration;
   private final ReplicaCompactor compactor;
   private final ReplicaScrubber scrubber;
@@ -92,6 +93,7 @@ final class ReplicaMaintenance {
     this.store = machine.store();
     this.setAside = new SetAsideLinks(folder.resolve(RaftReplicaHandle.ASIDE));
     this.loans = new LeaverLoans(log, machine, setAside);
+    this.holes = new ReplicaHoles(shard, metadataCache, machine);
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
     this.migration = migrations.open(shard, folder, machine, isCurrent);
     long nowMillis = maintenance.loop().nowMillis();
@@ -112,6 +114,11 @@ final class ReplicaMaintenance {
     return new NodeReport.ShardSize(shard, store.end() - missing, store.bytes(), purgeSteps.get());
   }
 
+  /** Any thread may call. */
+  NodeReport.@Nullable MissingLinks stuckOn() {
+    return isCurrent.getAsBoolean() ? holes.stuckOn() : null;
+  }
+
   /** Only for the maintenance loop. */
   LeaverLoans loans() {
     if (!isCurrent.getAsBoolean()) {
@@ -127,8 +134,23 @@ final class ReplicaMaintenance {
       endPurge();
       return;
     }
-    ClusterMetadata metadata = metadataCache.metadata();
     machine.listPurgedFiles();
+    switch (holes.step(this::makeWayForHole)) {
+      case WORKED -> maintenance.loop().execute(this::step);
+      case NEEDS_ERASURE -> eraseLog(() -> {});
+      case IDLE -> repairOrTidy(metadataCache.metadata());
+    }
+  }
+
+  private boolean makeWayForHole(long bytes) {
+    boolean hasRoom = room.tryTake(Priority.PURGE, RANGE_BYTES + bytes);
+    if (hasRoom) {
+      endPurge();
+    }
+    return hasRoom;
+  }
+
+  private void repairOrTidy(ClusterMetadata metadata) {
     List<Integer> others =
         metadata.placements().placement(shard).holders().stream()
             .filter(node -> node != maintenance.self())
@@ -151,6 +173,9 @@ final class ReplicaMaintenance {
                                 .trustsOldLinksOf(maintenance.self())))
             .filter(gap -> !readOwnCopy(gap).isEmpty())
             .findFirst();
+    if (others.isEmpty() && restorable.isEmpty() && !gaps.isEmpty()) {
+      holes.noteUnsupplied(gaps.getFirst());
+    }
     if (restorable.isPresent()
         && (others.isEmpty() ? room.tryTake(Priority.PURGE, RANGE_BYTES) : takeRoomForRange())) {
       restore(restorable.get());
@@ -302,6 +327,7 @@ final class ReplicaMaintenance {
     if (chunks.isEmpty()) {
       // No source may ever have these links, and the purge and the scrub must not wait for them.
       nextFetchMillis = maintenance.loop().nowMillis() + IDLE_MILLIS;
+      holes.noteUnsupplied(gap);
       lender++;
       step();
     } else {
@@ -328,7 +354,7 @@ final class ReplicaMaintenance {
       return;
     }
     // The source replica may not have purged as far as this replica says it has.
-    List<StoredChunk> chunks = rangeResponse.chunks();
+    List<StoredChunk> chunks = rangeResponse.chunks().stream().map(holes::cleared).toList();
     for (int purged = rangeResponse.purgedThrough(); purged < metadata.purgeableJobs(); ) {
       try {
         ReadFilter rules =

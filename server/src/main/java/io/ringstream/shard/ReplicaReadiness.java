@@ -10,8 +10,14 @@ record ReplicaReadiness(int node, MetadataCache metadataCache) {
   /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
   boolean canServeAll(int shard, ShardStateMachine replica) {
     return !missedTheMigration(shard, replica)
+        && !mayHaveGivenUpLinks(shard, replica)
         && replica.store().gaps().isEmpty()
         && replica.purgedThrough() >= metadataCache.metadata().jobs().retired();
+  }
+
+  boolean mayHaveGivenUpLinks(int shard, ShardStateMachine replica) {
+    return replica.clearedHoles()
+        < metadataCache.metadata().placements().placement(shard).epoch().holes().size();
   }
 
   /** Such a replica may have other links than the rest, until it has copied theirs. */

@@ -177,6 +177,7 @@ class ActiveControllerTest {
                   DiskDemand.NONE,
                   empty,
                   fences.getFirst(),
+                  null,
                   null));
       commitFor(200);
     }

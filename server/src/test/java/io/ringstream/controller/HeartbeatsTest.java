@@ -105,6 +105,17 @@ class HeartbeatsTest {
   }
 
   @Test
+  void aMemberThatANewControllerHasYetToHearIsNotAwayUntilItHasBeenSilent() {
+    NodeAddress other = metadata.membership().members().get(1);
+    assertThat(beat(other, 7, 0).readiness().mayBeUp(0)).isTrue();
+
+    loop.runFor(NodeLiveness.QUIET_MILLIS);
+
+    assertThat(beat(other, 7, 0).readiness().mayBeUp(0)).isFalse();
+    assertThat(heartbeats.takeNewsOfLoss()).isTrue();
+  }
+
+  @Test
   void anOlderDiskIsNotReadyUntilItHasPurged() {
     var done = new JobRecord.Done(1, 1, 0, true, JobMatchCounts.NONE);
     metadata = metadata.with(new JobRecord(1, TestMetadata.largeCut(1), 1, new long[2], done));

@@ -56,6 +56,27 @@ class StatusBuilderTest {
   }
 
   @Test
+  void aReplicaIsNoCopyWhileAReportOrALeadersHeartbeatSaysThatItLacksLinks() {
+    var complete = new NodeReport.ReplicaStatus(0, true, true, Set.of(0), null);
+    hear(complete.withShortfalls(List.of(0), null));
+    assertThat(describe(founded()).shards().getFirst().copies()).isZero();
+
+    hear(complete);
+    assertThat(describe(founded()).shards().getFirst().copies()).isOne();
+
+    liveness.lagging().note(0, List.of(), List.of(0));
+    assertThat(describe(founded()).shards().getFirst().copies()).isZero();
+  }
+
+  private void hear(NodeReport.ReplicaStatus replica) {
+    var disk = new NodeReport.Disk(0, false);
+    liveness.heard(
+        0,
+        new NodeReport(
+            1, 1, disk, CAPACITY, 0, List.of(replica), List.of(), List.of(), Status.Delays.NONE));
+  }
+
+  @Test
   void aTokenOfAnEarlierReleaseThatAwaitsItsSiteIsNamedUntilItHasOne() {
     var token = new Token("further", Token.Role.SENSOR, "", null, "admin", Instant.EPOCH);
     AccessTokens tokens = AccessTokens.EMPTY.with(token.withSite(SiteNames.AWAITED));

@@ -9,6 +9,7 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Refusal;
@@ -21,6 +22,7 @@ import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -190,6 +192,74 @@ class AcceptedGapTest {
     accept(second.group(3));
     IntStream.range(0, ALL + 50).forEach(this::save);
     assertCounts(ALL + 50);
+  }
+
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 2)
+  void linksThatTheLastReplicaHadYetToFetchCanBeGivenUpAndNeverReturn(int seed) {
+    start(seed, seed % 2 == 1);
+    loseTwoDisksWhileTheThirdFetches();
+    MatchResult offer = awaitOffer();
+    assertThat(ask(ClusterApi::status).warnings()).noneMatch(it -> it.contains("by themselves"));
+    accept(offer.group(3));
+    accept(offer.group(3));
+
+    List<Integer> lost = absent();
+    assertThat(lost).hasSize(Integer.parseInt(offer.group(1))).allMatch(leaf -> leaf >= BEFORE);
+    assertCounts(ALL - lost.size());
+    awaitHealth();
+
+    for (Host host : firstTwo) {
+      host.kill(true);
+      host.disk().rollBack();
+      host.start();
+      awaitHealth();
+      assertCounts(ALL - lost.size());
+    }
+    fleet.wipeAtOnce(List.of(third));
+    awaitHealth();
+    cutNothing("rebuild");
+    assertThat(absent()).isEqualTo(lost);
+    assertCounts(ALL - lost.size());
+  }
+
+  @Test
+  void aDiskThatReturnsBringsThoseLinksBackUnlessTheyWereGivenUp() {
+    start(0, false);
+    loseTwoDisksWhileTheThirdFetches();
+    MatchResult offer = awaitOffer();
+
+    Host latest = firstTwo.getFirst();
+    latest.kill(true);
+    world.runFor(5 * SECOND);
+    assertThat(refusalOf(offer.group(3))).contains("are away");
+    latest.disk().rollBack();
+    latest.start();
+    awaitHealth();
+
+    assertThat(refusalOf(offer.group(3))).contains("no gap");
+    assertCounts(ALL);
+  }
+
+  private void loseTwoDisksWhileTheThirdFetches() {
+    IntStream.range(0, BEFORE).forEach(this::save);
+    world.runFor(SECOND);
+    third.kill(false);
+    IntStream.range(BEFORE, ALL).forEach(this::save);
+    cutNothing("erases-the-logs");
+    fleet.network().refuse(FetchRange.class::isInstance);
+    third.start();
+    world.runFor(20 * SECOND);
+    assertThat(ask(ClusterApi::status).shards().get(shard).copies()).isEqualTo(2);
+    assertThat(offerInStatus()).isEmpty();
+    firstTwo.forEach(host -> host.disk().backUp());
+    fleet.wipeAtOnce(firstTwo);
+    fleet.network().refuse(_ -> false);
+  }
+
+  private void cutNothing(String id) {
+    ask(node -> node.jobs().place(Job.Kind.CUT, id, WormScan.CUT, null, ADMIN));
+    world.runFor(30 * SECOND);
   }
 
   private void start(int seed, boolean thirdLeads) {

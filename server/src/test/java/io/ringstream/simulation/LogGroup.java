@@ -37,6 +37,7 @@ final class LogGroup {
   private final Map<Integer, LogMember<?>> open = new TreeMap<>();
 
   private final Map<Integer, Integer> acknowledged = new HashMap<>();
+  private final Set<Integer> incomplete = new TreeSet<>();
   private final Set<Integer> sending = new HashSet<>();
   private LogMember<?> leader;
   private long term;
@@ -114,6 +115,10 @@ final class LogGroup {
         .forEach(node -> synced.put(node, (long) acknowledged.getOrDefault(node, 0)));
     synced.remove(leader.node());
     return synced;
+  }
+
+  List<Integer> incompleteFollowers() {
+    return incomplete.stream().filter(syncedByFollowers()::containsKey).toList();
   }
 
   /** What no other disk has is committed no longer. Only the controller knows if it mattered. */
@@ -309,6 +314,11 @@ final class LogGroup {
         || open.get(follower.node()) != follower
         || !network.carries(follower.node(), leader.node())) {
       return;
+    }
+    if (follower.lacksSkippedData()) {
+      incomplete.add(follower.node());
+    } else {
+      incomplete.remove(follower.node());
     }
     if (follower.needsMark()) {
       follower.endRejoinAt(append(null, false));

@@ -158,6 +158,15 @@ final class LogMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public List<Integer> incompleteFollowers() {
+    return group.isLedBy(this) ? group.incompleteFollowers() : List.of();
+  }
+
+  boolean lacksSkippedData() {
+    return machine.lacksSkippedData();
+  }
+
+  @Override
   public CompletableFuture<Done> nextFollowerSync() {
     nextFollowerSync = new CompletableFuture<>();
     return nextFollowerSync;
@@ -385,6 +394,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
     if (applied < disk.held()) {
       salvage();
     }
+    machine.beginJump();
     disk.snapshot = leaders.snapshot;
     disk.snapshotAt = leaders.snapshotAt;
     disk.trimmed = leaders.snapshotAt;

@@ -58,6 +58,7 @@ final class Network {
   private final SetMultimap<RingEpochId, Long> headsSeen = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
   private Predicate<RpcRequest<?>> doomed = _ -> false;
+  private Predicate<RpcRequest<?>> refused = _ -> false;
   private Listener listener = (_, _, _) -> {};
   private Meter meter = (_, _, _, _, _) -> {};
 
@@ -142,6 +143,15 @@ final class Network {
   /** The next such request fails for its sender, whether or not it arrives. */
   void loseNext(Predicate<RpcRequest<?>> which) {
     doomed = which;
+  }
+
+  /** Such requests arrive nowhere, until the next call. */
+  void refuse(Predicate<RpcRequest<?>> which) {
+    refused = which;
+  }
+
+  boolean refuses(RpcRequest<?> request) {
+    return refused.test(request);
   }
 
   boolean loses(RpcRequest<?> request) {

@@ -72,6 +72,9 @@ final class Port implements Rpc {
   @Override
   public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
     network.overhear(self, node, request);
+    if (network.refuses(request)) {
+      return failedFuture(RpcException.declined("out of reach"));
+    }
     if (!network.loses(request)) {
       return deliver(node, request, timeoutMillis);
     }

@@ -120,7 +120,8 @@ public final class ControllerMessages {
       Set<Integer> ready,
       @Nullable ClusterTime time,
       @Since(FeatureLevels.SECOND) @Nullable Map<Integer, Set<Integer>> catchingUp,
-      @Since(FeatureLevels.THIRD) @Nullable MetadataNews news) {
+      @Since(FeatureLevels.THIRD) @Nullable MetadataNews news,
+      @Since(FeatureLevels.FOURTH) @Nullable Set<Integer> unheard) {
     /** The version of the metadata that it brings, or 0. */
     public long offeredVersion() {
       if (news != null) {
@@ -130,7 +131,8 @@ public final class ControllerMessages {
     }
 
     public Readiness readiness() {
-      return catchingUp == null ? Readiness.of(ready) : new Readiness(ready, catchingUp);
+      return new Readiness(
+          ready, catchingUp == null ? Map.of() : catchingUp, unheard == null ? Set.of() : unheard);
     }
   }
 
@@ -207,6 +209,7 @@ public final class ControllerMessages {
    * @param emptyBatches the positions without a watermark that batches without links have taken
    * @param fence from the last reply. Without the current one, {@code end} is not counted.
    * @param behind the replicas that the leader has not waited for; null if there are none
+   * @param incomplete those that have yet to fetch the links before a snapshot; null likewise
    */
   public record ReportShardProgress(
       int node,
@@ -219,7 +222,8 @@ public final class ControllerMessages {
       DiskDemand demand,
       long[] emptyBatches,
       @Nullable FencingToken fence,
-      @Since(FeatureLevels.THIRD) @Nullable List<Integer> behind)
+      @Since(FeatureLevels.THIRD) @Nullable List<Integer> behind,
+      @Since(FeatureLevels.FOURTH) @Nullable List<Integer> incomplete)
       implements RpcRequest<ShardProgressResponse> {
     /** A report of a shard that has had no batch without links. */
     public ReportShardProgress(
@@ -243,6 +247,7 @@ public final class ControllerMessages {
           demand,
           new long[0],
           fence,
+          null,
           null);
     }
   }

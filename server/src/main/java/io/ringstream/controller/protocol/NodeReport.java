@@ -10,6 +10,7 @@ import io.ringstream.platform.os.CoreLoad;
 import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.ReplicatedLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -202,6 +203,8 @@ public record NodeReport(
    * @param complete it has caught up, and has no gap
    * @param members the group's members, as its log has them; empty while they change
    * @param candidacy null while it knows a leader
+   * @param uncounted the followers that are no full copies, if it leads a shard
+   * @param stuckOn its first missing links, if no replica and no file of its own has supplied them
    */
   public record ReplicaStatus(
       int group,
@@ -210,7 +213,13 @@ public record NodeReport(
       Set<Integer> members,
       @Nullable MemberElectionState candidacy,
       Producers producers,
-      long unindexedLinks) {
+      long unindexedLinks,
+      @Since(FeatureLevels.FOURTH) List<Integer> uncounted,
+      @Since(FeatureLevels.FOURTH) @Nullable MissingLinks stuckOn) {
+    public ReplicaStatus {
+      uncounted = Objects.requireNonNullElse(uncounted, List.of());
+    }
+
     /** A replica that remembers no producers, such as the controller's. */
     public ReplicaStatus(
         int group,
@@ -218,16 +227,30 @@ public record NodeReport(
         boolean leads,
         Set<Integer> members,
         @Nullable MemberElectionState candidacy) {
-      this(group, complete, leads, members, candidacy, new Producers(0, false), 0);
+      this(group, complete, leads, members, candidacy, new Producers(0, false), 0, List.of(), null);
     }
 
     public ReplicaStatus with(Producers remembered) {
       return new ReplicaStatus(
-          group, complete, leads, members, candidacy, remembered, unindexedLinks);
+          group,
+          complete,
+          leads,
+          members,
+          candidacy,
+          remembered,
+          unindexedLinks,
+          uncounted,
+          stuckOn);
     }
 
     public ReplicaStatus withUnindexed(long links) {
-      return new ReplicaStatus(group, complete, leads, members, candidacy, producers, links);
+      return new ReplicaStatus(
+          group, complete, leads, members, candidacy, producers, links, uncounted, stuckOn);
+    }
+
+    public ReplicaStatus withShortfalls(List<Integer> followers, @Nullable MissingLinks own) {
+      return new ReplicaStatus(
+          group, complete, leads, members, candidacy, producers, unindexedLinks, followers, own);
     }
 
     public static ReplicaStatus of(int group, ReplicatedLog<?> log, boolean hasNoGap) {
@@ -243,6 +266,9 @@ public record NodeReport(
       return new ReplicaStatus(group, false, false, Set.of(), null);
     }
   }
+
+  /** The positions of a shard from {@code from} up to, but not including, {@code to}. */
+  public record MissingLinks(long from, long to) {}
 
   /**
    * A replica's memory of producers.

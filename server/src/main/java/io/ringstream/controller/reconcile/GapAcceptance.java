@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * leaves the lost positions vacant, as a cut would. The gap is <i>open</i> until the controller has
  * committed that leader's first report. Until then a disk that returns can still bring the links
  * back, so nothing is built from them.
+ *
+ * <p>A {@linkplain ShardGap#hole hole} begins no epoch, and is final at once.
  */
 public record GapAcceptance(NodeLiveness liveness) {
   private static final Logger LOG = LoggerFactory.getLogger(GapAcceptance.class);
@@ -61,6 +63,23 @@ public record GapAcceptance(NodeLiveness liveness) {
                     .formatted(shard, gap.to() - gap.from(), gap.to(), shard, gap.name()));
   }
 
+  /** The same for a shard that goes on, and whose replicas all lack the same older links. */
+  public Optional<String> offerOfHole(ControllerState state, int shard) {
+    ClusterMetadata metadata = state.metadata();
+    return findHole(metadata, shard, 0)
+        .filter(_ -> whyNotAtAll(metadata).isEmpty())
+        .map(
+            hole ->
+                ("Shard %d has lost links on all its replicas, and whatever needs them waits: up to %d of its %d positions are missing."
+                        + " Bring back a disk that has them. If they are gone for good, give those links up with \"ringstream shards accept-gap %d %s\".")
+                    .formatted(
+                        shard,
+                        hole.to() - hole.from(),
+                        Math.max(hole.to(), state.ledger().positions()[shard]),
+                        shard,
+                        hole.name()));
+  }
+
   public void accept(NextControllerState pendingState, AcceptGap request) {
     ClusterMetadata metadata = pendingState.metadata();
     int shard = request.shard();
@@ -85,7 +104,11 @@ public record GapAcceptance(NodeLiveness liveness) {
     pendingState
         .audit()
         .record(request.author().name(), "shard.gap-accepted", Integer.toString(shard), loss);
-    LOG.warn("Shard {} goes on in epoch {} without {}", shard, gap.epoch(), loss);
+    LOG.warn(
+        "Shard {} goes on in epoch {} without {}",
+        shard,
+        placement.epoch().after(gap).number(),
+        loss);
   }
 
   /** Whether the main forest is being built again because a gap was accepted. */
@@ -118,6 +141,25 @@ public record GapAcceptance(NodeLiveness liveness) {
                     to,
                     kept,
                     pendingState.watermark() + 1));
+  }
+
+  /** Empty unless every holder is up, and all that stay are stuck at the same position. */
+  private Optional<ShardGap> findHole(ClusterMetadata metadata, int shard, long watermark) {
+    ReplicaPlacement placement = metadata.placements().placement(shard);
+    List<NodeReport.MissingLinks> missing =
+        placement.target().stream()
+            .flatMap(
+                node ->
+                    liveness.replica(node, shard).map(NodeReport.ReplicaStatus::stuckOn).stream())
+            .toList();
+    if (missing.size() < placement.target().size()
+        || missing.stream().map(NodeReport.MissingLinks::from).distinct().count() != 1
+        || !placement.holders().stream().allMatch(liveness::isUp)) {
+      return Optional.empty();
+    }
+    long from = missing.getFirst().from();
+    long to = missing.stream().mapToLong(NodeReport.MissingLinks::to).min().orElseThrow();
+    return Optional.of(ShardGap.hole(shard, from, to, watermark));
   }
 
   /** The least among the replicas that could be elected. */
@@ -157,6 +199,7 @@ public record GapAcceptance(NodeLiveness liveness) {
     }
     ShardGap gap =
         find(pendingState, shard)
+            .or(() -> findHole(metadata, shard, pendingState.watermark() + 1))
             .orElseThrow(() -> refusal("Shard %d has no gap to accept.".formatted(shard)));
     if (!gap.name().equals(request.gap())) {
       throw refusal(

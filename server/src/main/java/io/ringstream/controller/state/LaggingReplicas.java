@@ -3,6 +3,7 @@ package io.ringstream.controller.state;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** The replicas without which each shard acknowledges links, as its leader last reported them. */
@@ -16,20 +17,29 @@ public final class LaggingReplicas {
   private final LongSupplier clock;
   private final Map<Integer, Reported> byShard = new HashMap<>();
 
-  private record Reported(List<Integer> nodes, long atMillis) {}
+  private record Reported(List<Integer> nodes, List<Integer> incomplete, long atMillis) {}
 
   LaggingReplicas(LongSupplier clock) {
     this.clock = clock;
   }
 
-  public void note(int shard, List<Integer> nodes) {
-    byShard.put(shard, new Reported(nodes, clock.getAsLong()));
+  public void note(int shard, List<Integer> nodes, List<Integer> incomplete) {
+    byShard.put(shard, new Reported(nodes, incomplete, clock.getAsLong()));
   }
 
   public List<Integer> of(int shard) {
-    Reported last = byShard.get(shard);
-    return last == null || clock.getAsLong() - last.atMillis() > FORGET_MILLIS
-        ? List.of()
-        : last.nodes();
+    return recent(shard).map(Reported::nodes).orElse(List.of());
+  }
+
+  /** Whether that replica lags, or has yet to fetch what it missed meanwhile. */
+  boolean lacksLinks(int shard, int node) {
+    return recent(shard)
+        .filter(last -> last.nodes().contains(node) || last.incomplete().contains(node))
+        .isPresent();
+  }
+
+  private Optional<Reported> recent(int shard) {
+    return Optional.ofNullable(byShard.get(shard))
+        .filter(last -> clock.getAsLong() - last.atMillis() <= FORGET_MILLIS);
   }
 }

@@ -334,6 +334,18 @@ public final class NodeLiveness {
     return replica(node, group).filter(NodeReport.ReplicaStatus::complete).isPresent();
   }
 
+  /**
+   * Whether that replica has all of the shard's links, by its own word and by its leader's. A new
+   * controller may have the leader's heartbeat before it has a report.
+   */
+  public boolean isFullCopy(ClusterMetadata metadata, int shard, int node) {
+    return hasCompleteReplica(node, shard)
+        && !lagging.lacksLinks(shard, node)
+        && metadata.placements().placement(shard).holders().stream()
+            .flatMap(holder -> replica(holder, shard).stream())
+            .noneMatch(leader -> leader.uncounted().contains(node));
+  }
+
   public Optional<Integer> leaderOf(ClusterMetadata metadata, int group) {
     return metadata.placements().placement(group).holders().stream()
         .filter(node -> replica(node, group).filter(NodeReport.ReplicaStatus::leads).isPresent())

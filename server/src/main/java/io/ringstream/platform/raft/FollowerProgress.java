@@ -15,12 +15,22 @@ import org.apache.ratis.server.leader.FollowerInfo;
  */
 final class FollowerProgress {
   private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
+  private final Map<Integer, Boolean> lackingData = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Done> nextSync = new CompletableFuture<>();
 
   private record Follower(long term, FollowerInfo info, AtomicLong appended) {}
 
   void begin(int node, long term, FollowerInfo info) {
     followers.put(node, new Follower(term, info, new AtomicLong(-1)));
+  }
+
+  /** Comes before the same reply raises an index. */
+  void noteData(int node, boolean lacksData) {
+    lackingData.put(node, lacksData);
+  }
+
+  boolean lacksData(int node) {
+    return lackingData.getOrDefault(node, false);
   }
 
   void noteReply(int node, AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {

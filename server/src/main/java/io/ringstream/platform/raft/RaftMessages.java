@@ -1,5 +1,7 @@
 package io.ringstream.platform.raft;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
 
@@ -26,7 +28,9 @@ final class RaftMessages {
   record RaftCall(int group, Opening from, Verb verb, byte[] proto)
       implements RpcRequest<RaftReply> {}
 
-  record RaftReply(Opening from, byte[] proto) implements FromOpening {}
+  /** For {@code lacksData}, see {@link ReplicatedStateMachine#lacksSkippedData}. */
+  record RaftReply(Opening from, byte[] proto, @Since(FeatureLevels.FOURTH) boolean lacksData)
+      implements FromOpening {}
 
   record AskVote(int group, Opening from, byte[] proto) implements RpcRequest<Vote> {}
 

@@ -216,7 +216,7 @@ final class RaftRpcHandler {
     if (call.verb() != RaftMessages.Verb.APPEND) {
       machine.syncLogFolder();
     }
-    return new RaftReply(fence.own(), reply.toByteArray());
+    return new RaftReply(fence.own(), reply.toByteArray(), machine.lacksSkippedData());
   }
 
   /**

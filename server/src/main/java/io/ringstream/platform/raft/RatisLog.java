@@ -98,7 +98,12 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
     this.rejoinGuard = new RejoinGuard(endpoint.self(), new SecureRandom().nextLong(), copy);
     this.elections = new MembershipElections(this::division, hint, rejoinGuard);
     this.fence = new OpeningFence(group, endpoint.peers(), rejoinGuard.nonce());
-    this.machine = new RatisStateMachine<>(machine, rejoinGuard, snapshotBytes);
+    this.machine =
+        new RatisStateMachine<>(
+            machine,
+            rejoinGuard,
+            snapshotBytes,
+            () -> division != null && isLeader() ? syncedByFollowers().values() : List.of());
     this.groupId = RaftGroupId.valueOf(new UUID(1, Integer.toUnsignedLong(group)));
     // Ratis shuts a member down that stands for election and is not among the members it was given.
     List<RaftPeer> members =
@@ -224,6 +229,14 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
         .map(peer -> RatisTransport.node(peer.getId()))
         .filter(node -> node != endpoint.self())
         .collect(Collectors.toMap(node -> node, transport.followers()::syncedBy));
+  }
+
+  @Override
+  public List<Integer> incompleteFollowers() {
+    return syncedByFollowers().keySet().stream()
+        .filter(transport.followers()::lacksData)
+        .sorted()
+        .toList();
   }
 
   @Override

@@ -10,8 +10,10 @@ import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -44,6 +46,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   private final ReplicatedStateMachine<R> machine;
   private final RejoinGuard rejoinGuard;
   private final long snapshotBytes;
+  private final Supplier<Collection<Long>> syncedByFollowers;
   private final SnapshotStore storage = new SnapshotStore();
   private @Nullable Path logFolder;
   private @Nullable RaftServer server;
@@ -67,7 +70,11 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   }
 
   RatisStateMachine(
-      ReplicatedStateMachine<R> machine, RejoinGuard rejoinGuard, long snapshotBytes) {
+      ReplicatedStateMachine<R> machine,
+      RejoinGuard rejoinGuard,
+      long snapshotBytes,
+      Supplier<Collection<Long>> syncedByFollowers) {
+    this.syncedByFollowers = syncedByFollowers;
     this.machine = machine;
     this.rejoinGuard = rejoinGuard;
     this.snapshotBytes = snapshotBytes;
@@ -83,6 +90,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     LogEntryId finished = idOf(getLastAppliedTermIndex());
     LogEntryId begun = lastBegun;
     return begun.isAtLeast(finished) ? begun : finished;
+  }
+
+  boolean lacksSkippedData() {
+    return machine.lacksSkippedData();
   }
 
   long unappliedEntries() {
@@ -167,6 +178,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
       salvage(incoming.member().getRaftLog());
     }
     incoming.makeWay(durability());
+    machine.beginJump();
     incoming = null;
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
@@ -286,13 +298,14 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     storage.save(at, machine.snapshotContent());
     bytesSinceSnapshot = 0;
     // The log normally reaches back one snapshot further, so that a short absence needs no more.
-    RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();
+    var trimmer =
+        new LogTrimmer(
+            requireNonNull(server).getDivision(getGroupId()).getRaftLog(),
+            machine.needsSalvage() ? syncedByFollowers : List::of);
     if (erase) {
-      // A follower that still needed these entries would have to fetch a whole segment instead.
-      CompletableFuture.delayedExecutor(ERASE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
-          .execute(() -> log.purge(at.getIndex()));
+      trimmer.trimThrough(at.getIndex(), ERASE_DELAY_MILLIS);
     } else if (previous != null) {
-      log.purge(previous.getIndex());
+      trimmer.trimThrough(previous.getIndex(), 0);
     }
   }
 }

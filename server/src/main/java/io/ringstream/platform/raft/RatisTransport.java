@@ -232,7 +232,9 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     int member = addressee(header);
     var call = new RaftCall(group, fence.own(), verb, request.toByteArray());
     try {
-      return await(fence.call(member, call, TIMEOUT_MILLIS)).proto();
+      RaftMessages.RaftReply reply = await(fence.call(member, call, TIMEOUT_MILLIS));
+      followers.noteData(member, reply.lacksData());
+      return reply.proto();
     } catch (IOException failure) {
       joinerChecks.getOrDefault(member, () -> {}).run();
       throw failure;

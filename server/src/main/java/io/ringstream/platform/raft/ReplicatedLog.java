@@ -12,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
 public interface ReplicatedLog<R> {
   int MAX_ENTRY_BYTES = 2 << 20;
 
+  /**
+   * A follower that stalls for no longer than this gets entries, and no snapshot in their place.
+   */
+  long FOLLOWER_PATIENCE_MILLIS = 1_200;
+
   /** Completes once the entry is synced on a majority and applied here. Only for the leader. */
   CompletableFuture<R> append(byte[] entry);
 
@@ -33,6 +38,14 @@ public interface ReplicatedLog<R> {
   /** For each other member, the last index that it is known to have synced. Only for the leader. */
   default Map<Integer, Long> syncedByFollowers() {
     return Map.of();
+  }
+
+  /**
+   * The followers that {@linkplain ReplicatedStateMachine#lacksSkippedData lack data}, in order. It
+   * is at least as new as an earlier result of {@link #syncedByFollowers}. Only for the leader.
+   */
+  default List<Integer> incompleteFollowers() {
+    return List.of();
   }
 
   /**

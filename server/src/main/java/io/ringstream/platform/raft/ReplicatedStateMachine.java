@@ -54,6 +54,17 @@ public interface ReplicatedStateMachine<R> {
     return true;
   }
 
+  /** The log counts as holding the leader's snapshot from now on. {@link #jumpTo} follows. */
+  default void beginJump() {}
+
+  /**
+   * Whether it has yet to fetch data of the entries that a snapshot has replaced, from {@link
+   * #beginJump} on. The leader is told. Any thread may call.
+   */
+  default boolean lacksSkippedData() {
+    return false;
+  }
+
   /** Installs the leader's snapshot. */
   void jumpTo(byte[] snapshot);
 

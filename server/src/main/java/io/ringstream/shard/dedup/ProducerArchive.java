@@ -36,6 +36,7 @@ public final class ProducerArchive implements AutoCloseable {
   private volatile Cover sound = new Cover(List.of(), OptionalInt.empty());
   private volatile int snapshotSpills;
   private volatile int settledSpills;
+  private volatile boolean isLostEverywhere;
   private boolean closed;
 
   /** An open file, and what is known of it. */
@@ -213,6 +214,20 @@ public final class ProducerArchive implements AutoCloseable {
   /** Whether every spill is in a file that is not known to be damaged. It never blocks. */
   public boolean isComplete() {
     return sound.missing().isEmpty();
+  }
+
+  /** Whether it lacks a file that another replica may have. It never blocks. */
+  public boolean awaitsFiles() {
+    return !isComplete() && !isLostEverywhere;
+  }
+
+  /** Whether it lacks a file, and every other replica has answered that it does too. */
+  public boolean isLostEverywhere() {
+    return isLostEverywhere;
+  }
+
+  void noteLostEverywhere(boolean isLost) {
+    isLostEverywhere = isLost;
   }
 
   /** The size of the files that lookups use. It never blocks. */

@@ -50,7 +50,6 @@ public final class ProducerMaintenance {
   private long nextFetchMillis;
   private long nextScrubMillis;
   private long nextSparesMillis;
-  private volatile boolean lostEverywhere;
 
   /**
    * What all replicas of a node share.
@@ -90,11 +89,6 @@ public final class ProducerMaintenance {
     loop.execute(this::chooseTask);
   }
 
-  /** Whether this replica lacks a file, and every other has answered that it does too. */
-  public boolean isLostEverywhere() {
-    return lostEverywhere;
-  }
-
   private void chooseTask() {
     if (!replica.isOpen().getAsBoolean()) {
       return;
@@ -105,7 +99,7 @@ public final class ProducerMaintenance {
     if (!cover.missing().equals(wantedSpill)) {
       wantedSpill = cover.missing();
       lacking.clear();
-      lostEverywhere = false;
+      archive.noteLostEverywhere(false);
     }
     if (loop.nowMillis() >= nextScrubMillis) {
       nextScrubMillis = loop.nowMillis() + node.scrubEvery().toMillis();
@@ -212,8 +206,8 @@ public final class ProducerMaintenance {
             .filter(holder -> holder != node.maintenance().self())
             .toList();
     // A replica that is behind may still want a file that has rightly expired.
-    lostEverywhere = replica.log().isCaughtUp() && lacking.containsAll(others);
-    if (lostEverywhere && node.acceptsLoss().getAsBoolean()) {
+    archive.noteLostEverywhere(replica.log().isCaughtUp() && lacking.containsAll(others));
+    if (archive.isLostEverywhere() && node.acceptsLoss().getAsBoolean()) {
       giveUp(spill);
     } else if (others.isEmpty()) {
       endFetch(null);

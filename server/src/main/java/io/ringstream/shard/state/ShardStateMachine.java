@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,13 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private boolean listsPurgedFiles;
 
   private int snapshotSpills;
+  private volatile boolean isJumping;
+
+  /** Spares each reply to the leader a walk through the segments, while it is not set. */
+  private final AtomicReference<@Nullable Object> unfinishedJump = new AtomicReference<>();
+
+  private volatile boolean tellsLeader;
+  private volatile int clearedHoles;
 
   /** The oldest entry with links that is not known to be acknowledged, if one is being watched. */
   private @Nullable Unsettled unsettled;
@@ -184,6 +192,20 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     }
     mostPurged = Math.max(mostPurged, through);
     notePurged(through);
+  }
+
+  /** Lets {@link #lacksSkippedData} be true, which leaders of earlier releases cannot read. */
+  public void tellLeaderOfSkippedData() {
+    tellsLeader = true;
+  }
+
+  /** How many of the shard's holes are known to have no links here, since it was opened. */
+  public int clearedHoles() {
+    return clearedHoles;
+  }
+
+  public void noteClearedHoles(int count) {
+    clearedHoles = count;
   }
 
   /** Deletes a run of the index that was built from other links. No purge may be due. */
@@ -328,6 +350,24 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     pairCounts.deleteFilesOlderThan(mark.files());
     snapshotSpills = producers.spillCount();
     archive = new ProducerArchive(folder.resolve(ProducerArchive.FOLDER), producers.spills());
+    unfinishedJump.set(new Object());
+  }
+
+  @Override
+  public void beginJump() {
+    isJumping = true;
+  }
+
+  @Override
+  public boolean lacksSkippedData() {
+    if (isJumping) {
+      return tellsLeader;
+    }
+    Object jump = unfinishedJump.get();
+    if (jump != null && !archive().awaitsFiles() && store().gaps().isEmpty()) {
+      unfinishedJump.compareAndSet(jump, null);
+    }
+    return tellsLeader && unfinishedJump.get() != null;
   }
 
   @Override
@@ -341,6 +381,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       store().jumpTo(end);
       setSalvagedAside();
     }
+    unfinishedJump.set(new Object());
+    isJumping = false;
   }
 
   /**

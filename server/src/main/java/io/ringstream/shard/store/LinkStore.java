@@ -299,6 +299,12 @@ public final class LinkStore implements AutoCloseable {
     rewriter.fill(span, chunks);
   }
 
+  /** Leaves the start of a span in a gap without links, as much as one segment takes. */
+  public void fillVacant(PositionRange span) {
+    var part = span.within(new PositionRange(span.from(), span.from() + MAX_VACANT_POSITIONS));
+    fill(part, List.of(StoredChunk.vacant(part)));
+  }
+
   /**
    * Replaces a segment, all at once and durably, with one that lacks some rows. The function is
    * asked once about each chunk that has links, in order.

@@ -24,6 +24,11 @@ public record PositionRange(long from, long to) {
     return Math.max(from, other.from) < Math.min(to, other.to);
   }
 
+  /** The part that lies in {@code other}, which must overlap this range. */
+  public PositionRange within(PositionRange other) {
+    return new PositionRange(Math.max(from, other.from), Math.min(to, other.to));
+  }
+
   @Override
   public String toString() {
     return "[" + from + ", " + to + ")";

@@ -115,8 +115,7 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     if (span.covers(span())) {
       return this;
     }
-    return select(
-        new PositionRange(Math.max(from, span.from()), Math.min(to, span.to())), new BitSet());
+    return select(span().within(span), new BitSet());
   }
 
   private StoredChunk select(PositionRange span, BitSet dropped) {

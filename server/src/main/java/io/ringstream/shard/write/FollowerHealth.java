@@ -12,7 +12,7 @@ public enum FollowerHealth {
 
   public static FollowerHealth of(int node, MetadataCache cache) {
     var membership = cache.metadata().membership();
-    if (!cache.readiness().isUp(node) || membership.stopping().contains(node)) {
+    if (!cache.readiness().mayBeUp(node) || membership.stopping().contains(node)) {
       return AWAY;
     }
     return membership.isSlow(node) ? SLOW : WELL;

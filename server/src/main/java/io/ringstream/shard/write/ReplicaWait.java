@@ -1,6 +1,7 @@
 package io.ringstream.shard.write;
 
 import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * is marked as slow is first named for a late answer, and stays named for a while after its last.
  */
 final class ReplicaWait {
-  static final long PATIENCE_MILLIS = 1_200;
+  static final long PATIENCE_MILLIS = ReplicatedLog.FOLLOWER_PATIENCE_MILLIS;
 
   /** Enough for a named follower to show that it is well again. */
   static final long SHORT_PATIENCE_MILLIS = 10;

@@ -87,6 +87,7 @@ public final class ShardLeader {
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
   private List<WatermarkRange> watermarks = List.of();
   private List<Integer> reportedBehind = List.of();
+  private List<Integer> reportedIncomplete = List.of();
   private @Nullable FencingToken fence;
   private boolean lastReportCounted;
   private long coveredEnd = -1;
@@ -156,6 +157,11 @@ public final class ShardLeader {
 
   public boolean hasEnded() {
     return state == State.ENDED;
+  }
+
+  /** The followers that are no full copies, by the last report. */
+  public List<Integer> uncounted() {
+    return Stream.concat(reportedBehind.stream(), reportedIncomplete.stream()).toList();
   }
 
   /** Replies as to a retry if this shard has the batch, and saves nothing. */
@@ -289,9 +295,10 @@ public final class ShardLeader {
 
   /** The status is to show when a replica has caught up, also under a new controller. */
   private boolean hasNewsOfReplicas() {
-    return !reportedBehind.isEmpty()
+    return !uncounted().isEmpty()
         && (loop.nowMillis() - lastReportMillis >= LaggingReplicas.REPEAT_MILLIS
-            || !replicas.behind(log.syncedByFollowers()).equals(reportedBehind));
+            || !replicas.behind(log.syncedByFollowers()).equals(reportedBehind)
+            || !log.incompleteFollowers().equals(reportedIncomplete));
   }
 
   private boolean mayTakeMore() {
@@ -495,6 +502,7 @@ public final class ShardLeader {
     lastReportMillis = loop.nowMillis();
     reportedBehind =
         controller.featureLevel() >= FeatureLevels.THIRD ? replicas.behind(synced) : List.of();
+    reportedIncomplete = log.incompleteFollowers();
     var report =
         new ReportShardProgress(
             endpoint.self(),
@@ -507,7 +515,8 @@ public final class ShardLeader {
             disk.takeDemand(progress.stored()),
             progress.emptyBatches(),
             fence,
-            reportedBehind.isEmpty() ? null : reportedBehind);
+            reportedBehind.isEmpty() ? null : reportedBehind,
+            reportedIncomplete.isEmpty() ? null : reportedIncomplete);
     loop.when(
         controller.report(report, REPORT_TIMEOUT_MILLIS),
         covered -> {

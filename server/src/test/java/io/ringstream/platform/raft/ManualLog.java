@@ -20,6 +20,7 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   private final Deque<CompletableFuture<Done>> confirmations = new ArrayDeque<>();
   private final Map<Integer, Long> synced = new HashMap<>();
   private CompletableFuture<Done> nextSync = new CompletableFuture<>();
+  private List<Integer> incomplete = List.of();
   private long committed;
   private Runnable salvage = () -> {};
 
@@ -66,6 +67,15 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   @Override
   public Map<Integer, Long> syncedByFollowers() {
     return Map.copyOf(synced);
+  }
+
+  public void setIncomplete(List<Integer> followers) {
+    incomplete = followers;
+  }
+
+  @Override
+  public List<Integer> incompleteFollowers() {
+    return incomplete;
   }
 
   public void failAppend() {

@@ -150,6 +150,11 @@ class SlowFollowerTest {
     }
 
     @Override
+    public boolean needsSalvage() {
+      return false;
+    }
+
+    @Override
     public byte[] snapshot() {
       take(Step.SNAPSHOT);
       return ByteBuffer.allocate(Long.BYTES).putLong(entries).array();

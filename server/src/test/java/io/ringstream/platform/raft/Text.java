@@ -17,6 +17,9 @@ final class Text implements ReplicatedStateMachine<String> {
 
   volatile boolean canSnapshot = true;
 
+  /** Set by a jump, until the test clears it. */
+  volatile boolean lacksSkippedData;
+
   /** Is thrown when the machine is opened. */
   volatile RuntimeException failure;
 
@@ -61,6 +64,16 @@ final class Text implements ReplicatedStateMachine<String> {
   @Override
   public void salvage(byte[] snapshot, Iterator<LoggedEntry> entries) {
     entries.forEachRemaining(entry -> stored.add(new String(entry.data(), UTF_8)));
+  }
+
+  @Override
+  public void beginJump() {
+    lacksSkippedData = true;
+  }
+
+  @Override
+  public boolean lacksSkippedData() {
+    return lacksSkippedData;
   }
 
   @Override

@@ -82,7 +82,8 @@ class ProducerMaintenanceTest {
   void aSoleReplicaGoesOnWithItsSoundPagesAndCallsNoKnownProducerNew() throws IOException {
     writeDamaged();
 
-    assertThat(maintain(1).isLostEverywhere()).isTrue();
+    maintain(1);
+    assertThat(archive.isLostEverywhere()).isTrue();
 
     assertThat(
             IntStream.range(0, NAMES)
@@ -94,38 +95,36 @@ class ProducerMaintenanceTest {
   void aLossIsAcceptedOnlyByTheOperatorAndOnceEveryReplicaHasAnswered() {
     archive.require(spills(1));
     acceptsLoss = true;
-    ProducerMaintenance maintenance = maintain(3);
+    maintain(3);
     reply(new FetchProducers.Response(null));
     peers.fail(FetchProducers.class, RpcException.declined("down"));
     loop.runFor(1_000);
     reply(new FetchProducers.Response(null));
-    assertThat(maintenance.isLostEverywhere()).isFalse();
+    assertThat(archive.isLostEverywhere()).isFalse();
 
     acceptsLoss = false;
     reply(new FetchProducers.Response(null));
-    assertThat(maintenance.isLostEverywhere()).isTrue();
+    assertThat(archive.isLostEverywhere()).isTrue();
     assertThat(archive.find("new")).isEqualTo(new Lookup.Unknown());
 
     acceptsLoss = true;
     reply(new FetchProducers.Response(null));
     assertThat(archive.find("new")).isEqualTo(new Lookup.Absent());
-    assertThat(maintenance.isLostEverywhere()).isFalse();
+    assertThat(archive.isLostEverywhere()).isFalse();
   }
 
-  private ProducerMaintenance maintain(int nodes) {
+  private void maintain(int nodes) {
     ClusterMetadata metadata = TestMetadata.founding(nodes);
-    var maintenance =
-        new ProducerMaintenance(
-            new ProducerMaintenance.Node(
-                new LoopRpc(peers, loop),
-                () -> metadata,
-                DedupSettings.standard(loop::nowMillis),
-                Duration.ofDays(1),
-                DiskLedger.unlimited(),
-                () -> acceptsLoss),
-            new ProducerMaintenance.Replica(0, 1, new ManualLog<>(null), archive, () -> true));
+    new ProducerMaintenance(
+        new ProducerMaintenance.Node(
+            new LoopRpc(peers, loop),
+            () -> metadata,
+            DedupSettings.standard(loop::nowMillis),
+            Duration.ofDays(1),
+            DiskLedger.unlimited(),
+            () -> acceptsLoss),
+        new ProducerMaintenance.Replica(0, 1, new ManualLog<>(null), archive, () -> true));
     loop.runFor(1_000);
-    return maintenance;
   }
 
   private void reply(FetchProducers.Response response) {

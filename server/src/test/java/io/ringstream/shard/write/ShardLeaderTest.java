@@ -166,6 +166,28 @@ class ShardLeaderTest {
   }
 
   @Test
+  void aReplicaThatHasCaughtUpByASnapshotIsNamedUntilItHasTheLinks() {
+    commitWithoutFollower2("a");
+    loop.runFor(1_400);
+    cover(new WatermarkRange(0, 2, 7));
+
+    log.setIncomplete(List.of(2));
+    log.catchUp(2);
+    tickAfter(1);
+    assertThat(peers.waiting(ReportShardProgress.class))
+        .extracting(ReportShardProgress::behind, ReportShardProgress::incomplete)
+        .containsExactly(tuple(null, List.of(2)));
+    assertThat(leader.uncounted()).containsExactly(2);
+    cover(new WatermarkRange(0, 2, 7));
+
+    log.setIncomplete(List.of());
+    tickAfter(1);
+    assertThat(peers.waiting(ReportShardProgress.class))
+        .singleElement()
+        .matches(report -> report.incomplete() == null);
+  }
+
+  @Test
   void aMarkedReplicaIsWaitedForUntilAReportHasNamedIt() {
     health.put(2, FollowerHealth.SLOW);
     commitWithoutFollower2("a");
