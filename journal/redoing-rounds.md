@@ -28,7 +28,7 @@ We left out each rule in turn, under 16 seeds of `StalledRoundsTest`. With all r
 | A question sees no name of a later round. | `later-names` | **0** |
 | After an abandoned attempt, the head forgets the names that waiting questions have found. | `found-names` | 2 |
 
-**These seeds do not show that later names must be hidden.** That rule is older than repeats, and only `WindowFeederTest` caught its fault, in two tests. Two other faults failed a single seed each, so those rules are tested thinly too.
+**These seeds do not show that later names must be hidden.** That rule is older than repeats, and only `WindowFeederTest` caught its fault, in two tests. Two other faults failed a single seed each, so those rules are tested thinly too. [Later seeds](aiming-at-undone-rounds.md) catch the later names.
 A copy that joined in the middle of an era stopped a node before any round was repeated.
 
 The first plan lacked the last rule. A question can find a name that the attempt has just bound, with the label of a piece that the repeat will cut differently. The builder has never heard of that label, so the answer is wrong.

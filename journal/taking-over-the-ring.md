@@ -49,7 +49,7 @@ A host serves a stage's files only while its own metadata has the stage as seale
 
 Four of the rules were left out in turn, for the seeds 12000001 to 12000016. Without the homes' undoing one seed failed, and without the relabelled bundles two.
 **None failed** when a stage applied a message twice, or when a new head took the metadata's lineup. `StageBuilderTest` checks the first of those. For the second, and for the rules not tried, nothing shows yet that a test would notice.
-The next step is to leave each rule out for all 200 seeds, and to aim `RingFaults` at those that no seed needs.
+[Later seeds](aiming-at-undone-rounds.md) catch both.
 
 ## What still costs a ring epoch
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Leaves out one rule of repeated rounds at a time, and counts the simulation's seeds that fail."""
+"""Leaves out one rule of repeated rounds or of takeovers at a time, and counts the simulation's seeds that fail."""
 
 import os
 import re
@@ -11,7 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCES = ROOT / "server/src/main/java/io/ringstream"
-RUNS = "io.ringstream.simulation.StalledRoundsTest"
+FIRST_SEED_OF_UNDONE_ROUNDS = 12_500_001
 
 # For each rule: a file, a pattern that occurs once in it, and the text in its place.
 FAULTS = {
@@ -49,6 +49,11 @@ FAULTS = {
         ("home/Memtable.java", r"return later == null \|\| entry < later.getValue\(\);", "return true;"),
     ],
     "found-names": [("ring/head/PendingQueries.java", r"question.resolved = null;", "")],
+    "undone-names": [("home/RoundOrigin.java", r"generation.ring\(\).head\(\).term\(\)", "0")],
+    "apply-once": [("ring/stage/StageBuilder.java", r"input.sequence\(\) <= lastSequence", "false")],
+    "builders-lineup": [
+        ("ring/head/RoundRunner.java", r"copies.resume\(from.lineup\(\)", "copies.resume(copies.lineup()"),
+    ],
 }
 
 
@@ -65,9 +70,10 @@ def run(rule: str, seeds: list[str], folder: Path) -> None:
         subprocess.run([java / "javac", "-proc:none", "-cp", path, "-d", folder, planted], check=True)
     options = ["--enable-native-access=ALL-UNNAMED", "-XX:+UseParallelGC", "-XX:MaxRAMPercentage=20"]
     quiet = "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"
-    command = [str(java / "java"), *options, quiet, "-cp", path, RUNS]
+    runs = "Seeds" if int(seeds[0]) >= FIRST_SEED_OF_UNDONE_ROUNDS else "StalledRoundsTest"
+    command = [str(java / "java"), *options, quiet, "-cp", path, f"io.ringstream.simulation.{runs}"]
     output = subprocess.run(command + seeds, capture_output=True, text=True, check=False).stdout
-    print(rule, *re.findall(r"\d+ of the seeds failed|[\d,]+ round repeated", output), sep="\n  ")
+    print(rule, *re.findall(r"\d+ of the seeds .*failed|[\d,]+ round repeated", output), sep="\n  ")
     places = Counter(re.findall(r"^  at .*\((\w+\.java):\d+\)$", output, re.MULTILINE))
     print("  found by", dict(places), flush=True)
 

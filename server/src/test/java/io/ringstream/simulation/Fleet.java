@@ -5,6 +5,8 @@ import static io.ringstream.simulation.World.SECOND;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.controller.state.ControllerStateMachine.Round;
+import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.rpc.Futures;
@@ -32,6 +34,7 @@ final class Fleet {
   private final List<Host> hosts = new ArrayList<>();
   private final Map<List<Integer>, LogGroup> groups = new HashMap<>();
   private boolean stormy = true;
+  private int foundingLevel;
 
   Fleet(World world, Shape shape, Path root) {
     this.world = world;
@@ -71,6 +74,21 @@ final class Fleet {
 
   List<Host> hosts() {
     return hosts;
+  }
+
+  /** The cluster will begin at that feature level, as if an earlier release had founded it. */
+  void foundAt(int level) {
+    foundingLevel = level;
+  }
+
+  /** Takes each entry that is appended to the controller's log. */
+  byte[] atFoundingLevel(byte[] entry) {
+    Round round = foundingLevel == 0 ? null : CborCodec.decode(entry, Round.class);
+    return round == null || round.round() > 1
+        ? entry
+        : CborCodec.encode(
+            Round.founding(
+                round.revision().metadata().withFeatureLevel(foundingLevel), round.timeTrust()));
   }
 
   LogGroup group(int id, RecoveryEpoch epoch, List<Integer> founders) {

@@ -75,6 +75,10 @@ final class Host implements ReplicatedLog.Factory {
     return config.id();
   }
 
+  Fleet fleet() {
+    return fleet;
+  }
+
   Disk disk() {
     return disk;
   }
@@ -197,6 +201,13 @@ final class Host implements ReplicatedLog.Factory {
     forest =
         new ForestMemoryLimits(
             forest.stageCapacity(), bytes, forest.labelCacheBytes(), forest.feedLabels());
+  }
+
+  /** It takes effect at the next start. */
+  void setLabelCacheBytes(long bytes) {
+    forest =
+        new ForestMemoryLimits(
+            forest.stageCapacity(), forest.filterCacheBytes(), bytes, forest.feedLabels());
   }
 
   void fillDisk(long micros) {

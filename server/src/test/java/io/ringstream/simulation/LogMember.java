@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.raft.FloorCheck;
@@ -112,7 +113,9 @@ final class LogMember<R> implements ReplicatedLog<R> {
     }
     var result = new CompletableFuture<R>();
     if (group.isLedBy(this)) {
-      appended.put(group.append(entry, false), result);
+      byte[] stored =
+          machine instanceof ControllerStateMachine ? host.fleet().atFoundingLevel(entry) : entry;
+      appended.put(group.append(stored, false), result);
     } else {
       world.happened(Event.APPEND_TO_DEPOSED_LEADER, node());
       doomed.add(result);

@@ -59,6 +59,9 @@ final class Network {
   private List<Integer> headAndLeader = List.of();
   private Predicate<RpcRequest<?>> doomed = _ -> false;
   private Predicate<RpcRequest<?>> refused = _ -> false;
+  private Predicate<RpcRequest<?>> held = _ -> false;
+  private long heldMicros;
+  private boolean expectsContradictions;
   private Listener listener = (_, _, _) -> {};
   private Meter meter = (_, _, _, _, _) -> {};
 
@@ -162,7 +165,23 @@ final class Network {
     return true;
   }
 
+  /** Such requests arrive that much later, and others overtake them. */
+  void hold(Predicate<RpcRequest<?>> which, long micros) {
+    held = which;
+    heldMicros = micros;
+  }
+
+  long heldMicros(RpcRequest<?> request) {
+    return held.test(request) ? heldMicros : 0;
+  }
+
+  /** Otherwise such a report fails the run, since the rebuild would hide the bug behind it. */
+  void expectContradictions() {
+    expectsContradictions = true;
+  }
+
   void heal() {
+    held = _ -> false;
     doomed = _ -> false;
     barriers.clear();
     relayMicros.clear();
@@ -324,6 +343,11 @@ final class Network {
       case "AddStage" -> world.happened(Event.SEAL, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
       case "FetchRange" -> world.happened(Event.SEGMENT_BORROWED, from);
+      case "ReportContradiction" -> {
+        if (!expectsContradictions) {
+          world.violated("a forest contradicts itself: " + request, null);
+        }
+      }
       default -> {}
     }
   }

@@ -101,7 +101,7 @@ final class Port implements Rpc {
             request.getClass(),
             encode(request),
             world.nowMicros() + timeoutMillis * MILLI,
-            request.mayRelay() ? network.relayMicros(self) : 0,
+            network.heldMicros(request) + (request.mayRelay() ? network.relayMicros(self) : 0),
             reply);
     loop.execute(() -> send(new Lane(node, request.bulk()), call));
     network.meter().add(self, node, request.getClass(), 1, call.body().length);

@@ -58,6 +58,20 @@ final class SimulatedView implements Subject {
         () -> assertThat(List.copyOf(nowByWatermark.values())).as("view_now of %s", id).isSorted());
   }
 
+  private SimulatedView(World world, Fleet fleet, Oracle oracle, String id, Criterion where) {
+    this.world = world;
+    this.fleet = fleet;
+    this.oracle = oracle;
+    this.id = id;
+    this.definition = new View.Definition(where.cel(), null);
+    this.selects = (link, _) -> where.matches().test(link);
+  }
+
+  /** It is never refreshed. */
+  static SimulatedView ofAllLinks(World world, Fleet fleet, Oracle oracle, String id) {
+    return new SimulatedView(world, fleet, oracle, id, Criterion.EVERYTHING);
+  }
+
   boolean exists() {
     return isCreated && !isDeleted;
   }

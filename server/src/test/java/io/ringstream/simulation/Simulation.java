@@ -83,7 +83,11 @@ final class Simulation {
   static Outcome run(long seed, Consumer<String> narrator) {
     var world = new World(seed, narrator);
     try (FileSystem disks = Jimfs.newFileSystem(Configuration.unix())) {
-      new Simulation(world, disks.getPath("/")).run(Stalls.areIn(seed));
+      if (UndoneRounds.areIn(seed)) {
+        new UndoneRounds(world, disks.getPath("/")).run();
+      } else {
+        new Simulation(world, disks.getPath("/")).run(Stalls.areIn(seed));
+      }
     } catch (IOException | RuntimeException | Error failure) {
       throw new AssertionError(
           "Seed %d fails at %.3f s; replay it with: bin/simulate %d%n%s"

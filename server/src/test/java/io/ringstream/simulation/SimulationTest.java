@@ -64,6 +64,14 @@ class SimulationTest {
   }
 
   @Test
+  void soItIsWhenTheNamesOfUndoneRoundsAreLinkedAgain() {
+    var seeds = new Seeds(UndoneRounds.FIRST_SEED, UndoneRounds.FIRST_SEED + 3);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.histogram().neverSeen()).doesNotContain(Event.HEAD_TAKEN_OVER);
+  }
+
+  @Test
   void soItIsWhenSmallJobsStartFromTheTableOfPairsAndEachStepIsStruck() {
     var seen = new EventCounts();
     for (int run = 0; run < MAX_SEEDS && !seen.neverSeenOfSmallJobs().isEmpty(); run += 8) {
