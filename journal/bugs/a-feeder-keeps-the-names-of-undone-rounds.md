@@ -9,4 +9,5 @@
   A window of an earlier origin ends before it reads or writes the cache. Views have the same cache. No message has changed, so the fix holds before the finalize too.
 - **The same mistake elsewhere:** A home that knew a later lineup, or could not undo so far, skipped its undo and still answered a lookup. It now declines (`Home.owesUndo`). That was read, and never seen.
 - **Cost:** one more comparison for each step of a window. It was not measured.
-- **Test:** `WindowFeederTest.aNodeThatFeedsNothingUntilTheEraOfATakeoverHasRetiredForgetsItsNames` and `aReplyToAWindowOfAnEarlierHeadIsNotCached`, and the model in `FeederCacheTest`.
+- **Test:** `WindowFeederTest.aNodeThatFeedsNothingUntilTheEraOfATakeoverHasRetiredForgetsItsNames` and `aReplyToAWindowOfAnEarlierHeadIsNotCached`, the model in `FeederCacheTest`, and [the simulation's seeds from 12500001 on](../aiming-at-undone-rounds.md).
+  [The forests that 0.4.0 left](../forests-that-cannot-be-trusted.md) are built again.

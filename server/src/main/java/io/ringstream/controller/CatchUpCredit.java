@@ -46,10 +46,7 @@ final class CatchUpCredit {
     List<JobRecord> jobs = new JobQueue(metadata).nextToBuild();
     Optional<? extends ForestProgress> building =
         Optional.ofNullable(metadata.forests().building())
-            .filter(
-                _ ->
-                    !metadata.isReplacingForest()
-                        || metadata.hasOutgrown(metadata.forests().serving()))
+            .filter(_ -> !metadata.isReplacingForest() || metadata.wantsNewForest())
             .flatMap(rings::progress)
             .filter(ring -> jobs.stream().allMatch(job -> ring.hasReached(job.positions())));
     if (building.isEmpty()) {

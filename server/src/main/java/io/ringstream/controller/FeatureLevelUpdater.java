@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.UpgradeMessages.RaiseFeatureLevel;
+import io.ringstream.controller.reconcile.FlawedForests;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Renaming;
@@ -52,6 +53,10 @@ public final class FeatureLevelUpdater {
               metadata.jobs().ended(),
               pendingState.emptyBatches());
       metadata = metadata.withMigration(metadata.inheritance().migration().withReview(review));
+    }
+    if (pendingState.metadata().featureLevel() == FeatureLevels.THIRD
+        && level > FeatureLevels.THIRD) {
+      metadata = FlawedForests.markAll(metadata);
     }
     pendingState.revise(metadata);
   }

@@ -7,9 +7,11 @@ import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.ReportContradiction;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.controller.reconcile.FlawedForests;
 import io.ringstream.controller.reconcile.RingReconciler;
 import io.ringstream.controller.state.ChangeFeed;
 import io.ringstream.controller.state.ControllerState;
@@ -28,6 +30,7 @@ final class RingRequests {
     endpoint.serve(PollWatermark.class, RingRequests::poll);
     endpoint.serve(AddStage.class, RingRequests::extend);
     endpoint.serve(ReportRingFailure.class, RingRequests::broken);
+    endpoint.serve(ReportContradiction.class, RingRequests::contradicted);
     endpoint.serve(ReadWatermark.class, (active, _) -> active.rounds().read(RingRequests::newest));
     endpoint.serve(ReadFinalWatermark.class, (active, _) -> readFinal(active));
     endpoint.serve(
@@ -88,6 +91,14 @@ final class RingRequests {
     return active
         .rounds()
         .pendingRequest(pendingState -> ring.broken(pendingState, report), _ -> Done.DONE);
+  }
+
+  private static CompletableFuture<Done> contradicted(
+      ActiveController active, ReportContradiction report) {
+    return active
+        .rounds()
+        .pendingRequest(
+            pendingState -> FlawedForests.discard(pendingState, report), _ -> Done.DONE);
   }
 
   /**

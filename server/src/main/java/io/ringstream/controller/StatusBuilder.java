@@ -16,10 +16,12 @@ import io.ringstream.controller.state.PausedForests;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestFlaw;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StageAssignment;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.SecurityConfig;
 import java.util.ArrayList;
@@ -240,18 +242,34 @@ record StatusBuilder(
   private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {
     var warnings = new ArrayList<String>();
     String saving = recovery.takesLinks() ? " Links are still saved." : "";
-    boolean isOutgrown = state.metadata().hasOutgrown(state.metadata().forests().serving());
+    ForestGeneration serving = state.metadata().forests().serving();
+    if (serving.flaw() == ForestFlaw.CONTRADICTED_ITSELF) {
+      return List.of(
+          "The forest contradicted itself, so earlier answers may have been wrong. It is being built again from the links, and questions wait for it."
+              + saving);
+    }
     if (GapAcceptance.isRebuilding(state.metadata())) {
       return List.of(
           "The forest is being built again without the links that were given up, and questions wait for it."
               + saving);
     }
-    if (state.metadata().forests().serving().wasDiscarded()) {
+    if (serving.wasDiscarded()) {
       return List.of(
           "The upgrade is building the forest again from the links, and questions wait for it."
               + saving);
     }
-    if (state.metadata().isReplacingForest() && isOutgrown) {
+    if (state.metadata().featureLevel() == FeatureLevels.THIRD
+        && ringProgress.progress(serving).filter(it -> !it.totals().arePossible()).isPresent()) {
+      warnings.add(
+          "The forest contradicts itself, so questions are refused. Finish the upgrade and finalize it, which builds the forest again.");
+    }
+    if (serving.isOfEarlierRelease() && !ringProgress.isStuck(serving)) {
+      warnings.add(
+          "Version 0.4.0 may have left wrong groups in the forest, which answers until a new one has been built from the links."
+              + (state.metadata().forests().building() == null
+                  ? " That waits for room on the disks, and is tried again every half hour. A cut of \"false\" tries it at once."
+                  : " That needs nothing from you."));
+    } else if (state.metadata().isReplacingForest() && state.metadata().hasOutgrown(serving)) {
       warnings.add(
           "A new forest is being built, to spread it over the added nodes. That needs nothing from you.");
     } else if (state.metadata().isReplacingForest() && !state.metadata().isFolding()) {

@@ -33,6 +33,23 @@ public record ForestTotals(
             .toList());
   }
 
+  /** Whether some graph has these counts. That must hold after every whole round. */
+  public boolean arePossible() {
+    long count = 0;
+    long fewestEntities = 0;
+    long mostEntities = 0;
+    for (int bucket = 0; bucket < groups.size(); bucket++) {
+      long inBucket = groups.get(bucket);
+      if (inBucket < 0) {
+        return false;
+      }
+      count += inBucket;
+      fewestEntities += inBucket * GroupSizeHistogram.minSize(bucket);
+      mostEntities += inBucket * GroupSizeHistogram.maxSize(bucket);
+    }
+    return count == entities - joins && fewestEntities <= entities && entities <= mostEntities;
+  }
+
   static long countIn(List<Long> groups, int bucket) {
     return bucket < groups.size() ? groups.get(bucket) : 0;
   }

@@ -1,6 +1,5 @@
 package io.ringstream.forest;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparingLong;
 
 import io.ringstream.forest.ChangedGroup.Earlier;
@@ -67,7 +66,8 @@ public final class GroupFold {
       sizes[number] = size;
       sizesBefore[number] = size;
     }
-    checkState(parents[number] == number && sizes[number] == size, "a group's events have a hole");
+    ForestContradiction.unless(
+        parents[number] == number && sizes[number] == size, "a group's events have a hole");
     return number;
   }
 
@@ -94,7 +94,7 @@ public final class GroupFold {
   void piece(long high, long low, int size, long[] itsLinks) {
     int number = ids.find(high, low);
     if (number != NONE) {
-      checkState(sizesBefore[number] == size, "a piece was met with another size");
+      ForestContradiction.unless(sizesBefore[number] == size, "a piece was met with another size");
       sizesBefore[number] = 0;
     } else if (countAndAdmit(size)) {
       List<Long> some = someOf(Arrays.stream(itsLinks).limit(size));

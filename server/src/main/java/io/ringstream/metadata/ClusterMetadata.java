@@ -139,6 +139,11 @@ public record ClusterMetadata(
         && 4 * Math.min(membership.workers().size(), placements.shards().size()) >= 3 * partitions;
   }
 
+  /** Whether a replacement is to be built beside the serving generation, while that answers. */
+  public boolean wantsNewForest() {
+    return hasOutgrown(forests.serving()) || forests.serving().isOfEarlierRelease();
+  }
+
   /** Whether the controller, the head and the builder each need a core to themselves. */
   public boolean isLarge() {
     return featureLevel >= FeatureLevels.THIRD

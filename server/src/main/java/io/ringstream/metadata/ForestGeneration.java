@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param floor it answers at no watermark below this, since earlier rings may have answered there
  * @param earlierLinks the links that had been saved when it began, all of which it must take in
  * @param view null in the main forest
+ * @param flaw null if its groups can be trusted
  */
 @JsonIgnoreProperties({"posts", "fullAt"})
 public record ForestGeneration(
@@ -29,7 +32,8 @@ public record ForestGeneration(
     RingCheckpoint base,
     long floor,
     long earlierLinks,
-    @Nullable ViewScope view) {
+    @Nullable ViewScope view,
+    @Since(FeatureLevels.FOURTH) @Nullable ForestFlaw flaw) {
 
   /** The ids of views' generations are above this, so a folder's name says whose files it has. */
   private static final long VIEW_IDS = 1_000_000_000_000L;
@@ -55,6 +59,7 @@ public record ForestGeneration(
         RingCheckpoint.empty(shards),
         0,
         0,
+        null,
         null);
   }
 
@@ -111,6 +116,10 @@ public record ForestGeneration(
     return state() == GenerationState.DISCARDED;
   }
 
+  public boolean isOfEarlierRelease() {
+    return flaw == ForestFlaw.OF_EARLIER_RELEASE;
+  }
+
   /** The most stages that its ring may have. */
   public int maxStages(ClusterMetadata metadata) {
     if (isOfView()) {
@@ -147,27 +156,32 @@ public record ForestGeneration(
 
   public ForestGeneration with(RingAssignment next) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, next, directory, base, floor, earlierLinks, view);
+        id, jobsThrough, ringEpoch, next, directory, base, floor, earlierLinks, view, flaw);
   }
 
   public ForestGeneration with(DirectoryAssignment next) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, next, base, floor, earlierLinks, view);
+        id, jobsThrough, ringEpoch, ring, next, base, floor, earlierLinks, view, flaw);
   }
 
   public ForestGeneration with(ViewScope next) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, directory, base, floor, earlierLinks, next);
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, earlierLinks, next, flaw);
+  }
+
+  public ForestGeneration with(ForestFlaw found) {
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, earlierLinks, view, found);
   }
 
   public ForestGeneration withFloor(long watermark) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, directory, base, watermark, earlierLinks, view);
+        id, jobsThrough, ringEpoch, ring, directory, base, watermark, earlierLinks, view, flaw);
   }
 
   public ForestGeneration begunAt(long savedLinks) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, directory, base, floor, savedLinks, view);
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, savedLinks, view, flaw);
   }
 
   /** The next ring epoch. It has the stages of the checkpoint that are not yet retired. */
@@ -184,6 +198,7 @@ public record ForestGeneration(
         start,
         floor,
         earlierLinks,
-        view);
+        view,
+        flaw);
   }
 }

@@ -15,7 +15,7 @@ public enum GenerationPurpose {
    */
   FOR_JOBS,
 
-  /** It is the serving graph once more, because that forest is lost or has too few partitions. */
+  /** It is the serving graph once more, because that forest is lost, flawed or outgrown. */
   REPLACEMENT,
 
   /** It is the serving graph once more, with the newer links folded into its table of pairs. */

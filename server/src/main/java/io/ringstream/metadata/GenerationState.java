@@ -5,7 +5,7 @@ package io.ringstream.metadata;
  * #NEW} on in their order, and skips those of the base if it has none.
  */
 public enum GenerationState {
-  /** It only holds the place of a forest, after an upgrade or during a restore, and stays so. */
+  /** It only holds the place of a forest, which was given up or is being restored, and stays so. */
   DISCARDED,
 
   /** Its directory has no nodes yet. */

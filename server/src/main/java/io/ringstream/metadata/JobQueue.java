@@ -38,6 +38,8 @@ public record JobQueue(ClusterMetadata metadata) {
         .filter(job -> job.kind() == Job.Kind.CUT && metadata.featureLevel() >= FeatureLevels.THIRD)
         .filter(cut -> !cut.spec().formula().equals(new Formula.Constant(false)))
         .filter(_ -> metadata.inheritance().migration().areLinksFinal())
+        // Each such cut would make the forest's replacement start again.
+        .filter(_ -> !metadata.forests().serving().isOfEarlierRelease())
         // A search would see the tags of later taggings, which the cut does not.
         .filter(
             cut ->

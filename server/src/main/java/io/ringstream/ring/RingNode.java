@@ -9,6 +9,7 @@ import io.ringstream.controller.protocol.ChangeMessages.FoldedChanges;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.ForestContradiction;
 import io.ringstream.forest.GroupEvents;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -307,21 +308,26 @@ public final class RingNode {
 
   /** No ring message waits for the folding. */
   private CompletableFuture<FoldedChanges> foldChanges(FoldChanges ask) {
-    Optional<GroupEvents> events =
+    StageRunner runner =
         runner(ask.ringEpoch(), ask.stage())
-            .filter(runner -> runner.term() == ask.term() && !runner.awaitsLinksBefore(ask.to()))
-            .flatMap(StageRunner::stage)
-            .orElseThrow(RingNode::notHere)
-            .changesBetween(ask.from(), ask.to());
-    return context
-        .maintenance()
-        .submitReadOnly(
-            () ->
-                completedFuture(
-                    events
-                        .map(it -> it.fold(ask.earlier(), ask.maxRows()))
-                        .map(it -> new FoldedChanges(it.groups(), it.omitted()))
-                        .orElse(new FoldedChanges(null, 0))));
+            .filter(it -> it.term() == ask.term() && !it.awaitsLinksBefore(ask.to()))
+            .orElseThrow(RingNode::notHere);
+    Optional<GroupEvents> events =
+        runner.stage().orElseThrow(RingNode::notHere).changesBetween(ask.from(), ask.to());
+    return context.maintenance().submitReadOnly(() -> completedFuture(fold(runner, events, ask)));
+  }
+
+  private FoldedChanges fold(StageRunner runner, Optional<GroupEvents> events, FoldChanges ask) {
+    try {
+      return events
+          .map(it -> it.fold(ask.earlier(), ask.maxRows()))
+          .map(it -> new FoldedChanges(it.groups(), it.omitted()))
+          .orElse(new FoldedChanges(null, 0));
+    } catch (ForestContradiction found) {
+      String what = requireNonNull(found.getMessage());
+      context.loop().execute(() -> runner.contradicted(what));
+      throw RpcException.declined("the forest contradicts itself: " + what);
+    }
   }
 
   private Done tell(RingEpochId ringEpoch, Consumer<RingHead> heartbeatResponse) {

@@ -243,6 +243,7 @@ class WindowFeederTest {
             first.base(),
             0,
             0,
+            null,
             null);
     ClusterMetadata last = metadataCache.metadata();
     metadataCache.adopt(

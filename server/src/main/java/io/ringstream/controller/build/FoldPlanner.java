@@ -40,7 +40,7 @@ public record FoldPlanner(@Nullable Duration foldEvery, HeadReportTracker rings)
     return foldEvery != null
         && metadata.featureLevel() >= FeatureLevels.THIRD
         && metadata.inheritance().migration().areLinksFinal()
-        && !metadata.hasOutgrown(serving)
+        && !metadata.wantsNewForest()
         && reached.links() >= MIN_LINKS_PER_ENTITY * reached.totals().entities();
   }
 

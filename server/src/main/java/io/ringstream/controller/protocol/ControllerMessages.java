@@ -382,6 +382,9 @@ public final class ControllerMessages {
       @Since(FeatureLevels.THIRD) boolean termWillDo)
       implements RpcRequest<Done> {}
 
+  /** Reports that some of a generation's groups must be wrong. From feature level 4 on. */
+  public record ReportContradiction(long generation, String what) implements RpcRequest<Done> {}
+
   /**
    * Submits a job. For a cut, {@code holds} are the predicates that were compiled into its spec, by
    * id. For a hunter's tagging, they are those of the holds and policies that it was checked

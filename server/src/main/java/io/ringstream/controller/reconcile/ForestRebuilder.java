@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * up before its replacement is ready, and the replacement is dropped if the forest recovers first.
  *
  * <p>It also replaces a forest that the cluster has outgrown, because a generation keeps its number
- * of partitions.
+ * of partitions, and one of an earlier release. Those answer until the replacement has caught up.
  */
 public final class ForestRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ForestRebuilder.class);
@@ -34,7 +34,7 @@ public final class ForestRebuilder {
   private static final long MIN_WAIT_MILLIS = 40_000;
   private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
-  private static final long RESIZE_AGAIN_MILLIS = 30 * 60_000;
+  private static final long RENEW_AGAIN_MILLIS = 30 * 60_000;
 
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
@@ -42,7 +42,7 @@ public final class ForestRebuilder {
   private final LongSupplier clock;
   private final long replaceAfterMillis;
   private final Map<Long, Long> unavailableSinceMillis = new HashMap<>();
-  private long nextResizeMillis = Long.MIN_VALUE;
+  private long nextRenewalMillis = Long.MIN_VALUE;
 
   public ForestRebuilder(
       NodeLiveness liveness,
@@ -78,8 +78,7 @@ public final class ForestRebuilder {
       replaceIfNeeded(pendingState);
     } else if (metadata.isReplacingForest()) {
       advanceReplacement(pendingState, building);
-    } else if ((unavailableMillis(serving) >= JOB_WAIT_MILLIS
-            || GapAcceptance.isRebuilding(metadata))
+    } else if ((unavailableMillis(serving) >= JOB_WAIT_MILLIS || serving.wasDiscarded())
         && pendingState.watches().needsMainForest()) {
       // The job cannot take effect until the watches have been checked in the graph before it.
       LOG.warn(
@@ -96,8 +95,11 @@ public final class ForestRebuilder {
     if (isLost(serving)) {
       LOG.warn("Part of generation {} is missing, so a replacement is built", serving.id());
       pendingState.revise(metadata.building(serving.jobsThrough()));
-    } else if (shouldResize(metadata)) {
-      LOG.info("Generation {} has too few partitions, so a replacement is built", serving.id());
+    } else if (shouldRenew(metadata)) {
+      LOG.info(
+          "Generation {} {}, so a replacement is built",
+          serving.id(),
+          serving.isOfEarlierRelease() ? "is of an earlier release" : "has too few partitions");
       pendingState.revise(metadata.building(serving.jobsThrough()));
     }
   }
@@ -105,8 +107,8 @@ public final class ForestRebuilder {
   private void advanceReplacement(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();
-    if (metadata.hasOutgrown(serving) && !isLost(serving)) {
-      resize(pendingState, building);
+    if (metadata.wantsNewForest() && !isLost(serving)) {
+      renew(pendingState, building);
     } else if (isAvailable(serving)) {
       LOG.info("Generation {} is available again, and needs no replacement", serving.id());
       pendingState.revise(metadata.withGenerations(serving, null));
@@ -133,23 +135,26 @@ public final class ForestRebuilder {
         metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
   }
 
-  private boolean shouldResize(ClusterMetadata metadata) {
-    return metadata.hasOutgrown(metadata.forests().serving())
-        && clock.getAsLong() >= nextResizeMillis
+  private boolean shouldRenew(ClusterMetadata metadata) {
+    return metadata.wantsNewForest()
+        && clock.getAsLong() >= nextRenewalMillis
         && new JobQueue(metadata).nextToBuild().isEmpty()
-        && metadata.membership().workers().stream().allMatch(liveness::isUp);
+        && (metadata.forests().serving().isOfEarlierRelease()
+            || metadata.membership().workers().stream().allMatch(liveness::isUp));
   }
 
-  /** A job's generation has the new partitions too, so a job never waits for this one. */
-  private void resize(NextControllerState pendingState, ForestGeneration building) {
+  /** A job's generation does as well, so a job never waits for this one. */
+  private void renew(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();
     boolean lacksRoom =
-        building.directory().partitions().size() == serving.directory().partitions().size()
+        (!serving.isOfEarlierRelease()
+                && building.directory().partitions().size()
+                    == serving.directory().partitions().size())
             || new PausedForests(liveness).blockingNode(building).isPresent();
     if (lacksRoom) {
-      LOG.warn("The disks have no room for a forest with more partitions. It is tried again later");
-      nextResizeMillis = clock.getAsLong() + RESIZE_AGAIN_MILLIS;
+      LOG.warn("The disks have no room for a second forest. It is tried again later");
+      nextRenewalMillis = clock.getAsLong() + RENEW_AGAIN_MILLIS;
     }
     if (lacksRoom || isLost(building) || !new JobQueue(metadata).nextToBuild().isEmpty()) {
       pendingState.revise(metadata.withGenerations(serving, null));

@@ -23,9 +23,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a view's next generation when it has none, has lost one, is far behind, is due for a
- * refresh, or may be changed by a running job. {@link ViewSwitch} does the rest when that job takes
- * effect.
+ * Starts a view's next generation when it has none, has lost or outgrown one, has one of an earlier
+ * release, is far behind, is due for a refresh, or may be changed by a running job. {@link
+ * ViewSwitch} does the rest when that job takes effect.
  */
 public final class ViewReconciler {
   /** A build reads all links sooner than a view's small ring takes in this part of them. */
@@ -116,6 +116,7 @@ public final class ViewReconciler {
         && jobs.isEmpty()
         && nowOf(serving) == selection.nowMillis()
         && !isOutgrown(metadata, serving)
+        && !serving.isOfEarlierRelease()
         && !isFarBehind(pendingState, serving)) {
       return;
     }
@@ -134,16 +135,18 @@ public final class ViewReconciler {
     pendingState.revise(metadata.buildingView(applied.through(), scope));
   }
 
-  /** Gives up every view's forest. A watched one starts again for its unchecked {@code now}. */
   public static void discardAll(NextControllerState pendingState) {
+    pendingState.metadata().forests().views().keySet().forEach(id -> discard(pendingState, id));
+  }
+
+  /** Gives up a view's forest. A watched one starts again for its unchecked {@code now}. */
+  public static void discard(NextControllerState pendingState, String id) {
     ClusterMetadata before = pendingState.metadata();
-    for (String id : before.forests().views().keySet()) {
-      pendingState.revise(pendingState.metadata().withForest(id, Forest.NONE));
-      if (!pendingState.watches().idsInView(id).isEmpty()) {
-        before.forests().forest(id).generations().stream()
-            .findFirst()
-            .ifPresent(old -> start(pendingState, id, old.scope().selection(), List.of()));
-      }
+    pendingState.revise(before.withForest(id, Forest.NONE));
+    if (!pendingState.watches().idsInView(id).isEmpty()) {
+      before.forests().forest(id).generations().stream()
+          .findFirst()
+          .ifPresent(old -> start(pendingState, id, old.scope().selection(), List.of()));
     }
   }
 

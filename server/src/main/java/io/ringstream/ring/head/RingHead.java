@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.EraReport;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
@@ -256,7 +257,18 @@ public final class RingHead {
     Optional.ofNullable(sent.resume())
         .map(ResumePoint::lineup)
         .ifPresent(runner.copies()::builderHas);
-    reply(sent.questions(), point, result);
+    // Without takeovers, a builder applies the parts of a round one by one.
+    if ((!preparesTakeovers && sent.questions().isEmpty()) || point.totals().arePossible()) {
+      reply(sent.questions(), point, result);
+    } else {
+      sender.reportContradiction("its counts of groups fit no graph");
+      sent.questions().forEach(it -> it.reply.completeExceptionally(contradiction()));
+    }
+  }
+
+  private static Refusal contradiction() {
+    return Refusal.unavailable(
+        "The forest contradicts itself, and must be built again. That begins by itself, or when an upgrade that is under way is finalized.");
   }
 
   private void lookAgain() {

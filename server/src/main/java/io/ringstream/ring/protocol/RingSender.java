@@ -1,7 +1,9 @@
 package io.ringstream.ring.protocol;
 
+import io.ringstream.controller.protocol.ControllerMessages.ReportContradiction;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.rpc.RpcException;
@@ -22,6 +24,7 @@ public final class RingSender {
   private long term;
   private boolean hasAskedForTerm;
   private boolean hasAskedForEpoch;
+  private boolean hasReportedContradiction;
   private boolean closed;
 
   public RingSender(RingContext context, ForestGeneration generation) {
@@ -66,6 +69,22 @@ public final class RingSender {
   /** Asks for a new term, in which other nodes take over from the suspect. */
   public void reportLoss(int suspect) {
     reportLoss(term, suspect, RpcException.NOBODY);
+  }
+
+  /**
+   * Asks for the generation to be built again, even after this ring epoch. Below feature level 4
+   * the finalize does that.
+   */
+  public void reportContradiction(String what) {
+    MetadataCache known = context.metadataCache();
+    if (!hasReportedContradiction && known.metadata().featureLevel() >= FeatureLevels.FOURTH) {
+      hasReportedContradiction = true;
+      long generation = ringEpoch.generation();
+      context.retry(
+          new ReportContradiction(generation, what),
+          () -> known.metadata().forests().generation(generation).isPresent(),
+          _ -> {});
+    }
   }
 
   public void close() {

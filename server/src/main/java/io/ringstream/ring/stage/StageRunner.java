@@ -153,6 +153,10 @@ public final class StageRunner {
     }
   }
 
+  public void contradicted(String what) {
+    sender.reportContradiction(what);
+  }
+
   /** Whether the stage waits for room on the disk. */
   boolean isPaused() {
     return exporter.lacksRoom();
