@@ -96,6 +96,12 @@ public enum SenderFact {
     return new Refusal(Code.INVALID_REQUEST, howToState(token), Map.of(MISSING, key()));
   }
 
+  /** The same, with a further sentence. */
+  public Refusal missing(String token, String reason) {
+    return new Refusal(
+        Code.INVALID_REQUEST, howToState(token) + " " + reason, Map.of(MISSING, key()));
+  }
+
   public String howToState(String token) {
     String name = token.isEmpty() ? "TOKEN" : token;
     String command = this == SITE ? "site " + name : "state %s %s".formatted(name, option());

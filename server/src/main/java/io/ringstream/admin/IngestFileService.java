@@ -17,6 +17,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.SharedRead;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.Mishap;
 import io.ringstream.service.Spelling;
 import java.util.List;
 import java.util.Map;
@@ -77,13 +78,18 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
   }
 
   @Override
+  public void noteMishap(String token, Mishap mishap, String example) {
+    token(token).ifPresent(it -> waiting.note(it, mishap, example, endpoint.loop().nowMillis()));
+  }
+
+  @Override
   public CompletableFuture<?> noteSpellings(List<Spelling> used) {
     return used.stream().anyMatch(Spellings.in(metadataCache.metadata())::wouldAdd)
         ? controller.call(new NoteSpellings(used), TIMEOUT_MILLIS)
         : CompletableFuture.completedFuture(true);
   }
 
-  /** What the status should say of the records that this node refuses for a missing fact. */
+  /** What the status should say of the records that this node refuses or cannot read. */
   public List<String> warnings() {
     ClusterMetadata metadata = metadataCache.latest();
     return metadata == null

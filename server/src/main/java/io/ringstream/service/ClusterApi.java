@@ -410,6 +410,9 @@ public interface ClusterApi extends GraphQueries {
     /** Makes the status say that records of that token are refused for lack of this fact. */
     void noteMissing(String token, SenderFact fact);
 
+    /** Makes the status say what became of records of that token, with a sentence as an example. */
+    void noteMishap(String token, Mishap mishap, String example);
+
     /** Completes once the watches are sure to follow those spellings. */
     CompletableFuture<?> noteSpellings(List<Spelling> used);
 

@@ -4,14 +4,17 @@ import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.Mishap;
 import io.ringstream.service.Spelling;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
 /** Has one mapping, called "vpn", and one asset. It answers as {@code answer} allows. */
-class FakeIngestFiles implements ClusterApi.IngestFiles {
+public class FakeIngestFiles implements ClusterApi.IngestFiles {
+  public final List<String> warnings = new CopyOnWriteArrayList<>();
   private final Supplier<CompletableFuture<?>> answer;
 
   FakeIngestFiles(Supplier<CompletableFuture<?>> answer) {
@@ -41,6 +44,11 @@ class FakeIngestFiles implements ClusterApi.IngestFiles {
 
   @Override
   public void noteMissing(String token, SenderFact fact) {}
+
+  @Override
+  public void noteMishap(String token, Mishap mishap, String example) {
+    warnings.add(mishap.warning(token, example));
+  }
 
   @Override
   public CompletableFuture<?> noteSpellings(List<Spelling> used) {

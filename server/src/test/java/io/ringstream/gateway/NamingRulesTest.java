@@ -8,6 +8,7 @@ import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.GatewayFixture;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class NamingRulesTest extends GatewayFixture {
   private volatile boolean hasAsked;
   private volatile boolean hasSite;
+  private volatile boolean forbidsTags;
 
   @BeforeEach
   void missTheChanges() {
@@ -45,7 +47,9 @@ class NamingRulesTest extends GatewayFixture {
           public Optional<Token> token(String name) {
             return Optional.of(
                 new Token(name, Token.Role.SENSOR, "", null, "", Instant.EPOCH)
-                    .withSite(hasAsked && hasSite ? "oslo" : ""));
+                    .withSite(hasAsked && hasSite ? "oslo" : "")
+                    .withLimits(
+                        new Token.Limits(null, hasAsked && forbidsTags ? List.of() : null, null)));
           }
         };
     start();
@@ -67,6 +71,20 @@ class NamingRulesTest extends GatewayFixture {
     hasSite = true;
 
     assertThat(save("zeek", connectionFrom("10.0.0.5")).src()).isEqualTo("host:oslo/10.0.0.5");
+  }
+
+  @Test
+  void aTableIsNamedByTheNewAssets() throws IOException {
+    assertThat(save("csv", "src_ip,dst_ip\n10.0.1.7,198.51.100.1\n").src())
+        .isEqualTo("host:new.corp.example");
+  }
+
+  @Test
+  void aLogIsHeldToTheNewLimitsOfItsToken() throws IOException {
+    forbidsTags = true;
+
+    assertThat(connect().call(POST + "?format=zeek&tag=t", connectionFrom("10.0.0.5")).status())
+        .isEqualTo(403);
   }
 
   @Test

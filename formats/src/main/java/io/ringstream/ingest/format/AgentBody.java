@@ -54,7 +54,7 @@ public abstract sealed class AgentBody permits BulkBody, CollectorBody {
   }
 
   /** Whether the sender heeds a result for each event. Otherwise a success covers them all. */
-  abstract boolean repliesByEvent();
+  public abstract boolean repliesByEvent();
 
   abstract void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException;

@@ -1,6 +1,7 @@
 package io.ringstream.ingest.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -8,16 +9,19 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SenderFact;
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads each event of an agent's request by itself: opens its wrapper, finds its format, and parses
@@ -55,17 +59,18 @@ final class AgentEvents {
   private final Map<HashCode, BodyFormat> formatOfLastHeader = new HashMap<>();
   private final byte[] buffer = new byte[RecordBuffer.USUAL_BYTES];
 
+  private final boolean putsStatedFirst;
   private boolean usesHeader;
 
-  /** {@code defaultFormat} is what the request or its token states, or empty. */
   AgentEvents(
       ParsedBodyBuilder packer,
       AgentBody body,
-      String defaultFormat,
+      ParseOptions reading,
       Function<BodyFormat, FormatReader> newReader) {
     this.packer = packer;
     this.body = body;
-    this.defaultFormat = defaultFormat;
+    this.defaultFormat = reading.stated(SenderFact.DEFAULT_FORMAT).orElse("");
+    this.putsStatedFirst = reading.naming().hasFourthRules();
     this.newReader = newReader;
   }
 
@@ -108,6 +113,9 @@ final class AgentEvents {
     boolean isUnfinished = object.awaitsPipeline(source.namesPipeline());
     Optional<String> line = object.open(source.named(), isUnfinished);
     if (line.isPresent()) {
+      if (source.named().isEmpty() && readsAsRecord(source, object, event, line.get())) {
+        return;
+      }
       if (wrappers == MAX_WRAPPERS) {
         throw new BadRecordException("a record may be wrapped " + MAX_WRAPPERS + " times");
       }
@@ -118,25 +126,86 @@ final class AgentEvents {
           wrappers + 1);
       return;
     }
-    HashCode stream = Hashing.murmur3_128().hashUnencodedChars(source.stream());
-    BodyFormat format =
-        source
-            .named()
-            .or(object::ownFormat)
-            .or(() -> Optional.ofNullable(formatOfLastHeader.get(stream)))
-            .or(source::fallback)
-            .or(() -> body.exactlyNamed(defaultFormat))
+    HashCode stream = streamOf(source);
+    if (source.named().isPresent()) {
+      packer.accept(tryOut(source.named().get(), stream, object, event, isUnfinished));
+      return;
+    }
+    Optional<BodyFormat> own = object.ownFormat();
+    Optional<BodyFormat> stated = statedFormat(source, stream);
+    boolean isSure =
+        object.showsItsFormat() || (isUnfinished && own.equals(Optional.of(BodyFormat.ECS)));
+    // The order of authority: what the record shows, what is stated, and then a guess.
+    var outcomes = new HashMap<BodyFormat, Trial>(4);
+    for (Optional<BodyFormat> next :
+        isSure || !putsStatedFirst ? List.of(own, stated) : List.of(stated, own)) {
+      if (next.isPresent() && !outcomes.containsKey(next.get())) {
+        Trial outcome = tryOut(next.get(), stream, object, event, isUnfinished);
+        // Only a record of JSON can fit two formats.
+        if (outcome.provesFormat() || (isSure && !event.startsWith("{"))) {
+          packer.accept(outcome);
+          return;
+        }
+        outcomes.put(next.get(), outcome);
+      }
+    }
+    BodyFormat judge =
+        (isSure ? own : stated.or(() -> own.filter(it -> settles(it, outcomes.get(it)))))
             .orElseThrow(() -> unrecognized(event));
+    packer.accept(requireNonNull(outcomes.get(judge)));
+  }
+
+  /**
+   * That a guessed format finds no link proves nothing. But a bad link is bad in any case, and the
+   * reader of Zeek skips only what it knows to be from one of Zeek's logs.
+   */
+  private static boolean settles(BodyFormat guess, @Nullable Trial outcome) {
+    return guess == BodyFormat.LINKS
+        || (guess == BodyFormat.ZEEK
+            && outcome != null
+            && outcome.skips.equals(List.of(SkipReason.OTHER_KIND)));
+  }
+
+  /** A record of the stated format may have a field such as message, and so look like a wrapper. */
+  private boolean readsAsRecord(Source source, ShipperWrapper object, String event, String line)
+      throws IOException {
+    HashCode stream = streamOf(source);
+    Optional<BodyFormat> stated = statedFormat(source, stream);
+    if (stated.isEmpty() || !object.mayBeRecordOf(stated.get(), line)) {
+      return false;
+    }
+    Trial outcome = tryOut(stated.get(), stream, object, event, false);
+    boolean isRecord = outcome.provesFormat() || outcome.faults.isEmpty();
+    if (isRecord) {
+      packer.accept(outcome);
+    }
+    return isRecord;
+  }
+
+  private static HashCode streamOf(Source source) {
+    return Hashing.murmur3_128().hashUnencodedChars(source.stream());
+  }
+
+  private Optional<BodyFormat> statedFormat(Source source, HashCode stream) {
+    return Optional.ofNullable(formatOfLastHeader.get(stream))
+        .or(source::fallback)
+        .or(() -> body.exactlyNamed(defaultFormat));
+  }
+
+  private Trial tryOut(
+      BodyFormat format, HashCode stream, ShipperWrapper object, String event, boolean isUnfinished)
+      throws IOException {
     if (format == BodyFormat.ECS && isUnfinished) {
-      throw new BadRecordException(
+      return Trial.unreadable(
           "an ingest pipeline was to complete this document, and none runs here, so send the log's own lines without a module or pipeline");
     }
     if (format == BodyFormat.ECS && object.lacksFieldsOfEcs()) {
-      throw new BadRecordException("it has no field of an ECS event, and wraps no known record");
+      return Trial.unreadable("it has no field of an ECS event, and wraps no known record");
     }
     var bytes = new ByteArrayInputStream(recordsIn(event, format).getBytes(UTF_8));
-    readerOf(stream, format, event)
-        .readAll(new RecordBuffer(RecordArrayStream.of(bytes, format.recordKeys()), buffer));
+    return packer.tryOut(
+        readerOf(stream, format, event),
+        new RecordBuffer(RecordArrayStream.of(bytes, format.recordKeys()), buffer));
   }
 
   /** Throws a refusal instead, if the reply would confirm an event that a mapping could read. */

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.SenderFact;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.model.ChunkBuilder;
 import java.io.IOException;
@@ -95,10 +94,7 @@ public final class BodyParser {
       } else {
         var events =
             new AgentEvents(
-                packer,
-                agent,
-                reading.stated(SenderFact.DEFAULT_FORMAT).orElse(""),
-                it -> FormatReader.of(it, reading, packer, objects));
+                packer, agent, reading, it -> FormatReader.of(it, reading, packer, objects));
         agent.readAll(window, events, packer);
       }
       return packer.finish(hash.getAsLong());

@@ -90,7 +90,7 @@ public final class BulkBody extends AgentBody {
   }
 
   @Override
-  boolean repliesByEvent() {
+  public boolean repliesByEvent() {
     return holdsItems;
   }
 

@@ -23,7 +23,7 @@ public final class CollectorBody extends AgentBody {
   }
 
   @Override
-  boolean repliesByEvent() {
+  public boolean repliesByEvent() {
     return false;
   }
 

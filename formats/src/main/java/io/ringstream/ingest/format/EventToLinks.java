@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a log event into links, as the table in docs/formats.md specifies. */
 final class EventToLinks {
+  static final String BAD_ADDRESS = "an address is neither IPv4 nor IPv6";
+
   private interface Normalizer {
     @Nullable String entityOf(String value) throws BadRecordException;
   }
@@ -204,9 +206,9 @@ final class EventToLinks {
   }
 
   private static String requireHost(String address) throws BadRecordException {
-    String host = EntityNameNormalizer.host(address);
+    String host = EntityNameNormalizer.hostOfEndpoint(address);
     if (host == null) {
-      throw new BadRecordException("an address is neither IPv4 nor IPv6");
+      throw new BadRecordException(BAD_ADDRESS);
     }
     return host;
   }

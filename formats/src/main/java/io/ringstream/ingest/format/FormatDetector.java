@@ -123,7 +123,9 @@ final class FormatDetector {
     boolean isSuricata =
         keys.contains("event_type")
             && (keys.contains("timestamp") || (isStamped && keys.contains("src_ip")));
-    if (keys.contains("src") && keys.contains("dst")) {
+    if (keys.contains("ts") && keys.contains("note") && keys.contains("suppress_for")) {
+      return Optional.of(BodyFormat.ZEEK); // Its notice.log has src and dst.
+    } else if (keys.contains("src") && keys.contains("dst")) {
       boolean mayBeLog = isOcsf || isSuricata || keys.contains("ts") || mayBeOfFirewall(fields);
       return mayBeLog ? Optional.empty() : Optional.of(BodyFormat.LINKS);
     } else if (isOcsf) {

@@ -49,7 +49,8 @@ interface FormatReader {
     LogFieldValues values = log.schema().newValues();
     var records = new SchemaReader(log.schema(), values, () -> rules.apply(log, values.whole()));
     if (format == BodyFormat.ZEEK) {
-      return ofLinesAndObjects(new ZeekTsvParser(rules, reading), records, packer, objects);
+      return ofLinesAndObjects(
+          new ZeekTsvParser(rules, reading, packer.isInEvent()), records, packer, objects);
     }
     return piece -> new JsonRecordSplitter(piece, packer, objects).readAll(records);
   }

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 
 /** Reads a body by a mapping. The first rule whose condition holds gives a record's links. */
 final class MappedFormat {
+  private static final String BAD_ADDRESS_WARNING =
+      "Some records have an address that is neither IPv4 nor IPv6. Only their other links were saved.";
   private static final Splitter LINES = Splitter.on('\n').trimResults().omitEmptyStrings();
 
   private final Mapping mapping;
@@ -31,13 +33,17 @@ final class MappedFormat {
     this.mapping = format.mapping().orElseThrow();
     this.packer = packer;
     this.links = new RecordLinks(packer, reading, false);
-    this.scope = mapping.newScope();
+    this.scope = mapping.newScope(reading.naming().hasFourthRules());
     this.times = reading.times();
     this.notOfFormat = "the record lacks what the mapping " + format + " requires";
     this.newRows =
         () ->
             new WordRows(
-                mapping, format == BodyFormat.VPCFLOW, reading.logColumns(), reading.sender());
+                mapping,
+                format == BodyFormat.VPCFLOW,
+                reading.logColumns(),
+                reading.sender(),
+                packer.isInEvent());
   }
 
   FormatReader reader(JsonObjectParser objects) {
@@ -91,7 +97,7 @@ final class MappedFormat {
   private void applyRules() throws BadRecordException {
     scope.record().whole();
     scope.reset();
-    if (!mapping.require().in(scope)) {
+    if (!mapping.require().in(scope) || isForeign()) {
       throw new BadRecordException(notOfFormat);
     }
     for (Mapping.Rule rule : mapping.rules()) {
@@ -103,15 +109,24 @@ final class MappedFormat {
     packer.skip(SkipReason.OTHER_KIND);
   }
 
+  /** A record without any field that the mapping reads is of another log. */
+  private boolean isForeign() {
+    return mapping.input() == Mapping.Input.JSON && scope.record().fieldCount() == 0;
+  }
+
   private void apply(Mapping.Rule rule) throws BadRecordException {
     if (!links.begin(outcomeOf(rule))) {
       return;
     }
+    boolean lostAnEnd = false;
     for (Mapping.LinkRule link : rule.links()) {
       OptionalLinkKind extra = link.extra();
       if ((extra == null || links.wants(extra)) && link.when().in(scope)) {
+        scope.setBadAddress(false);
         List<String> sources = link.src().in(scope);
         List<String> destinations = link.dst().in(scope);
+        // The answers to a DNS question, which are extras, are often names.
+        lostAnEnd |= scope.hasBadAddress() && extra != OptionalLinkKind.NAME_TO_ADDRESS;
         if (scope.hasLoopback() && sources.stream().allMatch(String::isEmpty)) {
           links.joinDomainsToThemselves(destinations, link.kind().in(scope), present(link.tags()));
         } else {
@@ -119,9 +134,14 @@ final class MappedFormat {
         }
       }
     }
-    if (links.isEmpty()) {
+    if (links.isEmpty() && lostAnEnd) {
+      throw new BadRecordException(EventToLinks.BAD_ADDRESS);
+    } else if (links.isEmpty()) {
       packer.skip(rule.skip());
     } else {
+      if (lostAnEnd) {
+        packer.warn(BAD_ADDRESS_WARNING);
+      }
       if (links.hasLocalAccount()) {
         links.setComputer(mapping.computer().in(scope));
       }

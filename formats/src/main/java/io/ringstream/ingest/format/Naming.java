@@ -15,18 +15,27 @@ import java.util.function.Supplier;
  * @param tokenSite the site of the sender's token, or the empty string
  * @param tokenFacts what else that token states
  * @param assets asked on the parser's thread, since the first call reads the list
- * @param completesLocalNames whether every node follows the naming rules of feature level 3
+ * @param featureLevel the cluster's. A new rule of naming holds from its level on, at all nodes.
  */
 public record Naming(
     String tokenSite,
     Map<String, String> tokenFacts,
     Realm.Table realms,
     Supplier<Assets> assets,
-    boolean completesLocalNames) {
+    int featureLevel) {
   public static final Naming NONE = new Naming("", new Realm.Table(Map.of()));
 
   public Naming(String tokenSite, Realm.Table realms) {
-    this(tokenSite, Map.of(), realms, () -> Assets.NONE, true);
+    this(tokenSite, Map.of(), realms, () -> Assets.NONE, Integer.MAX_VALUE);
+  }
+
+  public boolean completesLocalNames() {
+    return featureLevel >= 3;
+  }
+
+  /** Whether the rules of feature level 4 hold, which docs/names.md lists. */
+  boolean hasFourthRules() {
+    return featureLevel >= 4;
   }
 
   /** Returns the body's site or the empty string, and refuses a site that cannot be used. */

@@ -19,6 +19,7 @@ import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -82,6 +83,7 @@ final class ParsedBodyBuilder implements RecordFaults {
   private int event;
   private long eventMillis;
   private @Nullable RecordFaults itemizedFaults;
+  private @Nullable Trial trial;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
     this.builder = builder;
@@ -239,13 +241,40 @@ final class ParsedBodyBuilder implements RecordFaults {
   }
 
   void skip(SkipReason reason) {
-    skipped.merge(reason, 1L, Long::sum);
+    if (trial != null) {
+      trial.skips.add(reason);
+    } else {
+      skipped.merge(reason, 1L, Long::sum);
+    }
+  }
+
+  /** Reads the current event, and holds back what is skipped or unreadable. */
+  Trial tryOut(FormatReader reader, RecordBuffer records) throws IOException {
+    var outcome = new Trial();
+    int linksBefore = links;
+    trial = outcome;
+    try {
+      reader.readAll(records);
+    } finally {
+      trial = null;
+    }
+    outcome.gaveLinks = links > linksBefore;
+    return outcome;
+  }
+
+  void accept(Trial outcome) {
+    outcome.skips.forEach(this::skip);
+    outcome.faults.forEach(fault -> unreadable(fault.line(), fault.detail()));
   }
 
   /** Counts a bad record, or refuses the whole body for it. */
   @Override
   public void unreadable(int ownLine, String detail) {
     int line = isInEvent() ? event : ownLine;
+    if (trial != null && trial.faults.size() < MAX_UNREADABLE) {
+      trial.faults.add(new Problem(line, detail));
+      return;
+    }
     if (itemizedFaults != null) {
       itemizedFaults.unreadable(line, detail);
     }

@@ -86,6 +86,10 @@ final class ShipperWrapper {
   private static final Field ACCOUNT = EcsFormat.account(SCHEMA);
   private static final Field SRC = SCHEMA.field("src");
   private static final Field OF_ZEEK = SCHEMA.field("_path", "uid", "id.orig_h", "id_orig_h");
+  private static final Field ONLY_OF_ZEEK =
+      SCHEMA.field("_path", "@stream", "id.orig_h", "id_orig_h");
+  private static final Field ONLY_OF_SURICATA =
+      SCHEMA.field("flow_id", "dest_ip", "in_iface", "pcap_cnt", "stats.uptime", "engine.message");
   private static final Field AGENT = SCHEMA.field("agent.type");
   private static final Field MODULE = SCHEMA.field("event.module");
   private static final Field INGESTED = SCHEMA.field("event.ingested");
@@ -128,6 +132,37 @@ final class ShipperWrapper {
 
   Optional<BodyFormat> ownFormat() {
     return ownFormat.get();
+  }
+
+  /**
+   * Whether its own format is beyond doubt. Many logs have a field such as ts, event_type, src or
+   * user.name, so a format that rests on those alone is a guess.
+   */
+  boolean showsItsFormat() {
+    BodyFormat own = ownFormat().orElse(null);
+    if (own == null || !text.startsWith("{") || hasSeveralObjects()) {
+      return own != null;
+    } else if (own == BodyFormat.ZEEK) {
+      return fields.has(ONLY_OF_ZEEK);
+    } else if (own == BodyFormat.SURICATA) {
+      return fields.has(ONLY_OF_SURICATA);
+    } else if (own == BodyFormat.ECS) {
+      return fields.has(CATEGORY) || fields.has(MODULE) || fields.has(AGENT, "packetbeat");
+    }
+    return own != BodyFormat.LINKS;
+  }
+
+  /** Whether this object, rather than the line that it seems to wrap, may be of that format. */
+  boolean mayBeRecordOf(BodyFormat format, String line) {
+    if (format.isText() || FormatDetector.ofEvent(line).isPresent()) {
+      return false;
+    }
+    // One field may be the time that every shipper adds.
+    return format
+        .mapping()
+        .map(Mapping::schema)
+        .filter(it -> valuesOf(it, text).fieldCount() > valuesOf(it, line).fieldCount() + 1)
+        .isPresent();
   }
 
   /** Every shipper adds {@code @timestamp}, so that alone does not make an event of ECS. */

@@ -14,10 +14,13 @@ import io.ringstream.ingest.format.logs.LogSchema;
 import io.ringstream.ingest.format.logs.ZeekDefaultColumns;
 import io.ringstream.ingest.format.logs.ZeekFormat;
 import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Parses Zeek's TSV, in which lines that begin with {@code #} describe the rows that follow. */
 final class ZeekTsvParser implements LineSplitter.Reader {
@@ -38,6 +41,8 @@ final class ZeekTsvParser implements LineSplitter.Reader {
   private final EventToLinks rules;
   private final LogColumns stated;
   private final String sender;
+  private final boolean mixesLogs;
+  private final Map<List<String>, String> pathsOfListed = new HashMap<>();
   private Header header = new Header();
 
   /** What the {@code #} lines of one file have said so far. */
@@ -48,9 +53,12 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     String unset = "-";
     String path = "";
     int[] slots = {};
+    String pathOfColumns = "";
   }
 
-  ZeekTsvParser(EventToLinks rules, ParseOptions reading) {
+  /** {@code mixesLogs} is for an agent, which may not say which file a row is from. */
+  ZeekTsvParser(EventToLinks rules, ParseOptions reading, boolean mixesLogs) {
+    this.mixesLogs = mixesLogs;
     this.stated = reading.logColumns();
     this.sender = reading.sender();
     this.rules = rules;
@@ -63,7 +71,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       return;
     }
     values.clear();
-    if (header.slots.length > 0) {
+    if (header.slots.length > 0 && !(mixesLogs && isOfAnotherLog(line))) {
       readDescribedRow(line);
     } else {
       readBareRow(line);
@@ -84,7 +92,10 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       case "#empty_field" -> header.empty = value;
       case "#unset_field" -> header.unset = value;
       case "#path" -> header.path = value;
-      case "#fields" -> header.slots = slots(words.subList(1, words.size()));
+      case "#fields" -> {
+        header.slots = slots(words.subList(1, words.size()));
+        header.pathOfColumns = ZeekFormat.pathOfColumns(words.subList(1, words.size()));
+      }
       default -> {}
     }
   }
@@ -95,7 +106,16 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       throw new BadRecordException(
           "the row has " + columns + " columns, and #fields names " + header.slots.length);
     }
-    values.add(pathSlot, header.path);
+    values.add(pathSlot, header.path.isEmpty() ? header.pathOfColumns : header.path);
+  }
+
+  /** The shapes of the other default layouts are too loose to overrule a header. */
+  private boolean isOfAnotherLog(String row) {
+    if (CharMatcher.is(header.separator).countIn(row) + 1 != header.slots.length) {
+      return true;
+    }
+    return Stream.of(ZeekDefaultColumns.CONN, ZeekDefaultColumns.DNS)
+        .anyMatch(it -> !it.path().equals(header.pathOfColumns) && it.fits(row));
   }
 
   private void readBareRow(String row) throws BadRecordException {
@@ -105,6 +125,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     // A stated layout may be as long as another log's default one, whose shape is the surer sign.
     if (listed.isPresent() && (layout == null || !stated.hasDefault())) {
       readColumns(row, slots(listed.get()));
+      values.add(pathSlot, pathsOfListed.computeIfAbsent(listed.get(), ZeekFormat::pathOfColumns));
       return;
     }
     if (layout == null) {

@@ -9,18 +9,23 @@ import java.util.regex.Pattern;
 enum BulkClient {
   /** The official libraries' helpers try again only the items that have 429. */
   LIBRARY,
-  /** Beats, Logstash and the like try again after either kind of refusal. */
-  USUAL,
+  /** Beats and Logstash try again after either kind of refusal. */
+  ELASTIC_SHIPPER,
   /** By default, it drops the items that have 429. */
   VECTOR,
   /** After any failed item it sends the whole request again, with the items that were saved. */
   FLUENT_BIT,
   /** It ignores the items. */
-  RSYSLOG;
+  RSYSLOG,
+  /** It may read nothing but the status, as syslog-ng does. */
+  UNKNOWN;
 
   private static final Pattern OF_LIBRARY =
       Pattern.compile(
           "(elastic|elasticsearch|elastic-transport|opensearch)-j(s|ava)/|Apache-HttpAsyncClient/");
+
+  private static final Pattern OF_ELASTIC_SHIPPER =
+      Pattern.compile("(?i)Elastic-\\w+beat/|Logstash/");
 
   static BulkClient of(HttpServerRequest request) {
     String agent = requireNonNullElse(request.getHeader("User-Agent"), "");
@@ -30,11 +35,22 @@ enum BulkClient {
       return FLUENT_BIT;
     } else if (agent.startsWith("Vector/")) {
       return VECTOR;
+    } else if (OF_ELASTIC_SHIPPER.matcher(agent).lookingAt()) {
+      return ELASTIC_SHIPPER;
     }
-    return OF_LIBRARY.matcher(agent).lookingAt() ? LIBRARY : USUAL;
+    return OF_LIBRARY.matcher(agent).lookingAt() ? LIBRARY : UNKNOWN;
   }
 
   boolean retriesItems() {
-    return this == LIBRARY || this == USUAL;
+    return this == LIBRARY || this == ELASTIC_SHIPPER;
+  }
+
+  /** Whether it does without the fields of an item that only the official Java clients need. */
+  boolean takesTerseItems(boolean filtersReply) {
+    return switch (this) {
+      case LIBRARY -> false;
+      case ELASTIC_SHIPPER, UNKNOWN -> filtersReply;
+      case VECTOR, FLUENT_BIT, RSYSLOG -> true;
+    };
   }
 }

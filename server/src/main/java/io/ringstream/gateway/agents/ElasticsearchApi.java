@@ -166,7 +166,7 @@ public final class ElasticsearchApi implements AgentApi {
     return switch (BulkClient.of(request)) {
       case RSYSLOG -> new RsyslogDialect(this);
       case LIBRARY -> new LibraryDialect(this, request.headers().contains("Content-Encoding"));
-      case USUAL, VECTOR, FLUENT_BIT -> this;
+      case ELASTIC_SHIPPER, VECTOR, FLUENT_BIT, UNKNOWN -> this;
     };
   }
 
@@ -197,9 +197,7 @@ public final class ElasticsearchApi implements AgentApi {
     if (client.retriesItems()) {
       body.holdByItem();
     }
-    boolean isTerse =
-        !client.retriesItems()
-            || (client == BulkClient.USUAL && call.query().optional("filter_path") != null);
+    boolean isTerse = client.takesTerseItems(call.query().optional("filter_path") != null);
     return ingest
         .saveEvents(call, "links", body)
         .exceptionallyCompose(

@@ -18,9 +18,9 @@ import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.Naming;
 import io.ringstream.ingest.format.ParseOptions;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.Mishap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +80,32 @@ public final class IngestEndpoint implements AutoCloseable {
     cluster.requireMember();
     return submission(
             call, Objects.requireNonNullElse(call.query().optional("format"), defaultFormat), agent)
-        .thenCompose(batch -> save(call, batch));
+        .thenCompose(batch -> save(call, batch))
+        .whenComplete((receipt, failure) -> noteUnheard(call, agent, receipt, failure));
+  }
+
+  /** Makes the status say what an agent is not told, or may not pass on to anybody. */
+  private void noteUnheard(
+      AdmittedRequest call,
+      @Nullable AgentBody agent,
+      @Nullable Receipt receipt,
+      @Nullable Throwable failure) {
+    boolean hearsOfEach = agent != null && agent.repliesByEvent();
+    if (receipt != null && !receipt.problems().isEmpty() && !hearsOfEach) {
+      note(call, Mishap.UNREADABLE, receipt.problems().getFirst().detail() + ".");
+    }
+    if (receipt != null && !receipt.warnings().isEmpty()) {
+      note(call, Mishap.DOUBTFUL, receipt.warnings().getFirst());
+    }
+    if (failure != null
+        && RpcException.cause(failure) instanceof Refusal refusal
+        && !refusal.code().isTemporary()) {
+      note(call, Mishap.REFUSED, refusal.detail());
+    }
+  }
+
+  private void note(AdmittedRequest call, Mishap mishap, String example) {
+    cluster.ingestFiles().noteMishap(call.caller(), mishap, example);
   }
 
   /** Makes the status say that the caller's records wait for this fact. */
@@ -125,8 +150,8 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /**
-   * A link keeps the names that it is saved with. So before a log is read, this node makes sure
-   * that it has every confirmed change of the assets, mappings, realms and sites.
+   * A link keeps the names that it is saved with. So before a log or a table is read, this node
+   * makes sure that it has every confirmed change of the assets, mappings, realms and tokens.
    */
   private CompletableFuture<Submission> submission(
       AdmittedRequest call, String formatName, @Nullable AgentBody agent) {
@@ -135,9 +160,16 @@ public final class IngestEndpoint implements AutoCloseable {
           "Content-Type", "must not be multipart: send the file as the body");
     }
     long sequence = sequence(call);
-    boolean mayBeLog =
-        agent != null || BodyFormat.find(formatName).map(BodyFormat::isLog).orElse(true);
-    return mayBeLog
+    // Of all the settings, only a zone can change what plain links mean.
+    boolean needsSettings =
+        agent != null
+            || !BodyFormat.find(formatName).equals(Optional.of(BodyFormat.LINKS))
+            || cluster
+                .ingestFiles()
+                .token(call.caller())
+                .filter(it -> !it.stated(SenderFact.TIME_ZONE).isEmpty())
+                .isPresent();
+    return needsSettings
         ? cluster.ingestFiles().refresh().thenApply(_ -> batch(call, formatName, agent, sequence))
         : completedFuture(batch(call, formatName, agent, sequence));
   }
@@ -190,7 +222,7 @@ public final class IngestEndpoint implements AutoCloseable {
         Set.copyOf(query.all("extra")),
         cluster.nowMillis(),
         call.caller(),
-        call.limits(),
+        token.map(Token::limits).orElse(call.limits()),
         Declarations.from(query::optional),
         call.isFromAdmin(),
         new Naming(
@@ -198,7 +230,7 @@ public final class IngestEndpoint implements AutoCloseable {
             token.map(Token::facts).orElse(Map.of()),
             cluster.realms().known(),
             files::assets,
-            cluster.featureLevel() >= FeatureLevels.THIRD));
+            cluster.featureLevel()));
   }
 
   /**

@@ -9,9 +9,12 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.FakeCluster;
+import io.ringstream.gateway.FakeIngestFiles;
 import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.Dialect;
+import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.model.Batch;
 import io.ringstream.model.Chunks;
 import java.io.IOException;
@@ -272,7 +275,8 @@ class AgentApisTest extends GatewayFixture {
   @Test
   void aBulkRequestIsHeldWholeIfItsRetryWouldRepeatLinksOrLoseItems() throws IOException {
     String body = ONE_DOCUMENT + document("cef", LOCAL_CEF);
-    for (String agent : List.of("Fluent-Bit", "Vector/0.56.0")) {
+    for (String agent :
+        List.of("Fluent-Bit", "Vector/0.56.0", "syslog-ng 3.38.1/libcurl 7.88.1", "new")) {
       assertThat(call("POST /_bulk", body, basic(SENSOR), "User-Agent: " + agent).status())
           .isEqualTo(503);
     }
@@ -296,6 +300,35 @@ class AgentApisTest extends GatewayFixture {
 
     assertThat(reply.json().path("errors").asBoolean()).isFalse();
     assertThat(saved()).hasSize(1);
+  }
+
+  @Test
+  void theStatusSaysWhatAnAgentIsNotTold() throws IOException {
+    List<String> warnings = ((FakeIngestFiles) cluster.ingestFiles()).warnings;
+    String body = ONE_DOCUMENT + document("zeek", "noise");
+
+    bulk("POST /_bulk", body);
+    assertThat(warnings).isEmpty();
+
+    call("POST /_bulk", body, basic(SENSOR));
+    collect("", ONE_EVENT + "{'sourcetype':'zeek','event':'noise'}");
+    assertThat(warnings).hasSize(2).allMatch(it -> it.contains("could not be read"));
+
+    collect("", "{'event':{'src':'a','dst':'b','time':'2999-01-01T00:00:00Z'}}");
+    assertThat(warnings.getLast()).contains("in the future");
+    collect("", "{'no':'event'}");
+    assertThat(warnings.getLast()).contains("was refused");
+  }
+
+  @Test
+  void rsyslogKeepsABatchWhoseTokenIsRefused() {
+    var rsyslog = new RsyslogDialect(Dialect.NATIVE);
+    for (Code code : List.of(Code.FORBIDDEN, Code.UNAUTHENTICATED, Code.INVALID_REQUEST)) {
+      var refusal = new Refusal(code, "No.");
+      assertThat(rsyslog.refusal(refusal))
+          .usingRecursiveComparison()
+          .isEqualTo(HttpReply.problem(refusal).cutShort());
+    }
   }
 
   @Test
@@ -347,7 +380,7 @@ class AgentApisTest extends GatewayFixture {
   }
 
   private Response bulk(String target, String body) throws IOException {
-    return call(target, body, basic(SENSOR));
+    return call(target, body, basic(SENSOR), "User-Agent: Elastic-filebeat/9.1.0");
   }
 
   private Response collect(String path, String body) throws IOException {

@@ -127,7 +127,11 @@ class DomainIdsTest {
   private List<String> save(BodyFormat format, String log) {
     var naming =
         new Naming(
-            "", Map.of(), realms(), () -> AssetCsv.parse("name\npc1.lab.example\n"), isFinalized);
+            "",
+            Map.of(),
+            realms(),
+            () -> AssetCsv.parse("name\npc1.lab.example\n"),
+            isFinalized ? 4 : 2);
     var reading =
         new ParseOptions(
             format,

@@ -186,7 +186,7 @@ class NamesInLogsTest {
             Map.of(),
             new Realm.Table(realms),
             () -> AssetCsv.parse("name\npc1.corp.two.example\n"),
-            true);
+            4);
     var reading =
         new ParseOptions(
             BodyFormat.WINDOWS,

@@ -273,7 +273,7 @@ class TimesAndNamesTest {
 
   @Test
   void namesChangeOnlyOnceEveryNodeWouldChangeThem() {
-    var naming = new Naming("", Map.of(), Naming.NONE.realms(), Naming.NONE.assets(), false);
+    var naming = new Naming("", Map.of(), Naming.NONE.realms(), Naming.NONE.assets(), 2);
     ParseOptions table = Bodies.named(as(BodyFormat.CSV), naming);
     assertThat(pairs(read(table, "src_ip,dst_ip\n10.0.0.1,10.0.0.2")))
         .containsExactly("10.0.0.1 10.0.0.2");

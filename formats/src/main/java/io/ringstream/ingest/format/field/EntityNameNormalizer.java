@@ -1,9 +1,13 @@
 package io.ringstream.ingest.format.field;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,9 @@ public final class EntityNameNormalizer {
           "domain:ip6-loopback",
           "domain:1" + ".0".repeat(31) + ".ip6.arpa");
 
+  private static final CharMatcher QUOTES = CharMatcher.anyOf("\"' ");
+  private static final Pattern ENDPOINT =
+      Pattern.compile("\\[([^]]++)](?::\\d{1,5})?|((?i:::ffff:)?\\d++\\.[\\d.]++):\\d{1,5}");
   private static final int NO_DIGIT = -1;
   private static final int MAX_OCTET = 255;
 
@@ -45,6 +52,18 @@ public final class EntityNameNormalizer {
     return InetAddresses.isInetAddress(bare)
         ? "host:" + InetAddresses.toAddrString(InetAddresses.forString(bare))
         : null;
+  }
+
+  /** The same for an address that may be in quotes, in brackets, or followed by its port. */
+  public static @Nullable String hostOfEndpoint(String written) {
+    String host = host(written);
+    if (host != null) {
+      return host;
+    }
+    Matcher endpoint = ENDPOINT.matcher(QUOTES.trimFrom(written));
+    return endpoint.matches()
+        ? host(requireNonNullElse(endpoint.group(1), endpoint.group(2)))
+        : host(QUOTES.trimFrom(written));
   }
 
   /** Nearly every address is one, and this costs a fraction of what parsing it does. */

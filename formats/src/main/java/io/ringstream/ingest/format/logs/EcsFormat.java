@@ -113,7 +113,7 @@ public final class EcsFormat implements LogFormat {
       return record.has(ip) || !record.has(address)
           ? record.all(ip)
           : record.all(address).stream()
-              .filter(it -> EntityNameNormalizer.host(it) != null)
+              .filter(it -> EntityNameNormalizer.hostOfEndpoint(it) != null)
               .toList();
     }
   }

@@ -47,7 +47,7 @@ public enum ZeekDefaultColumns {
     return null;
   }
 
-  boolean fits(String row) {
+  public boolean fits(String row) {
     return shape.matcher(row).matches();
   }
 

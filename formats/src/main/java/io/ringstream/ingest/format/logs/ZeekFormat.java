@@ -3,9 +3,11 @@ package io.ringstream.ingest.format.logs;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.util.List;
 import java.util.Set;
 
 /** Parses Zeek's logs. Its JSON and its TSV have the same fields. */
@@ -17,6 +19,9 @@ public final class ZeekFormat implements LogFormat {
   private static final Set<String> RDP_ACCEPTED = Set.of("", "Success", "encrypted");
 
   private static final CharMatcher NOT_A_LETTER = CharMatcher.inRange('a', 'z').negate();
+
+  /** The kind of a record that is known to give no link. */
+  private static final String OTHER = "other";
 
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field PATH = SCHEMA.field("_path", "@stream");
@@ -38,19 +43,70 @@ public final class ZeekFormat implements LogFormat {
   private static final Field SSH_SUCCESS = SCHEMA.field("auth_success");
   private static final Field RDP_RESULT = SCHEMA.field("result");
 
+  /** Where a shipper writes its machine's name, in place of what http.log has under host. */
+  private static final Field SHIPPERS_HOST =
+      SCHEMA.field("host.name", "host.hostname", "host.id", "host.ip", "host.architecture");
+
+  private static final Field SHIPPER =
+      SCHEMA.field("agent.name", "agent.hostname", "beat.name", "beat.hostname");
+
   // Fields that give away the kind of a record which does not state it.
   private static final Field OF_CONN = SCHEMA.field("conn_state", "orig_pkts");
   private static final Field OF_DNS = SCHEMA.field("query", "trans_id");
   private static final Field OF_SSL = SCHEMA.field("server_name", "established");
   private static final Field OF_SIP = SCHEMA.field("call_id", "request_from", "response_from");
-  private static final Field OF_HTTP = SCHEMA.field("uri", "status_code");
+  private static final Field OF_HTTP = SCHEMA.field("uri", "status_code", "request_body_len");
   private static final Field OF_KERBEROS = SCHEMA.field("request_type");
   private static final Field OF_NTLM = SCHEMA.field("domainname", "server_nb_computer_name");
   private static final Field OF_SSH = SCHEMA.field("auth_attempts", "auth_success", "host_key_alg");
   private static final Field OF_RDP = SCHEMA.field("security_protocol", "cert_count");
   private static final Field OF_SMB =
-      SCHEMA.field("share_type", "times.modified", "times_modified");
+      SCHEMA.field("share_type", "times.modified", "times_modified", "prev_name");
   private static final Field OF_DCE_RPC = SCHEMA.field("named_pipe");
+
+  // These do so only if no field of another log is there.
+  private static final Field LIKE_CONN =
+      SCHEMA.field("service", "duration", "orig_bytes", "resp_bytes", "history");
+  private static final Field LIKE_KERBEROS = SCHEMA.field("error_msg", "till", "forwardable");
+  private static final Field LIKE_RDP = SCHEMA.field("cookie", "keyboard_layout");
+  private static final Field ACTION = SCHEMA.field("action");
+
+  private static final Field LEVEL = SCHEMA.field("level");
+  private static final Field NODE = SCHEMA.field("node");
+  private static final Field MESSAGE = SCHEMA.field("message");
+
+  /** Fields of Zeek's logs that give no link, which hardly any other program writes. */
+  private static final Field OF_OTHER_LOGS =
+      fieldOfAny(
+          """
+          fuid conn_uids uids certificate.version certificate_version pkts_proc percent_lost
+          compile_ts software_type port_num issuer_subject hashAlgorithm notice suppress_for
+          metric_type analyzer_kind seen.indicator tunnel_type ty init kuid""");
+
+  /** The same for its other logs of connections, which the client's field shows to be Zeek's. */
+  private static final Field OF_OTHER_PROTOCOLS =
+      fieldOfAny(
+          """
+          note peer analyzer failure_reason command cmd reply_code helo mailfrom trans_depth call_id
+          community get_requests stratum facility func fc_request fc_reply nick request_p bound_p
+          request.host request.name client_major_version framed_addr mac message_id opcode
+          connect_status topic client_initial_dcid subprotocol frontend backend""");
+
+  private static Field fieldOfAny(String paths) {
+    return SCHEMA.field(paths.split("\\s"));
+  }
+
+  /** The kind of log that has these columns, or the empty string if they do not show one. */
+  public static String pathOfColumns(List<String> titles) {
+    LogFieldValues full = SCHEMA.newValues();
+    titles.stream()
+        .mapToInt(SCHEMA::slotOf)
+        .filter(slot -> slot != LogSchema.UNWANTED)
+        .forEach(slot -> full.add(slot, "any"));
+    String path = pathByShape(full);
+    // In a row, no shipper can have written the column host.
+    return path.isEmpty() && full.has(CLIENT) && full.has(HTTP_HOST) ? "http" : path;
+  }
 
   @Override
   public Outcome outcome(LogFieldValues record) {
@@ -83,14 +139,26 @@ public final class ZeekFormat implements LogFormat {
       case "conn" -> new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(SERVER_PORT));
       case "dns" -> new LogEvent.Question(ends, record.all(QUERY), record.all(ANSWERS));
       case "ssl", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
-      case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+      case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, serverName(record));
       case "kerberos" -> new LogEvent.Logon(ends, record.one(PRINCIPAL), "", succeeded);
       case "ntlm" ->
           new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded).byNtlm();
       case "rdp", "ssh", "smb" -> new LogEvent.Connection(ends, kind, "");
       case "dce" -> new LogEvent.Connection(ends, "dce-rpc", "");
+      case "" ->
+          throw new BadRecordException(
+              "it has no _path or #path, and its fields do not show which of Zeek's logs it is from, if any");
       default -> new LogEvent.Other();
     };
+  }
+
+  private static String serverName(LogFieldValues record) throws BadRecordException {
+    String name = record.one(HTTP_HOST);
+    if (name.isEmpty() ? record.has(SHIPPERS_HOST) : record.has(SHIPPER, name)) {
+      throw new BadRecordException(
+          "a shipper has put its own host in place of the server's name, so send the log's lines undecoded");
+    }
+    return name;
   }
 
   /**
@@ -106,7 +174,7 @@ public final class ZeekFormat implements LogFormat {
       return firstWord;
     }
     String shape = pathByShape(record);
-    return path.isEmpty() || path.contains(shape) ? shape : "";
+    return path.isEmpty() || (!shape.isEmpty() && path.contains(shape)) ? shape : OTHER;
   }
 
   private static String pathByShape(LogFieldValues record) {
@@ -131,6 +199,29 @@ public final class ZeekFormat implements LogFormat {
     } else if (record.has(OF_DCE_RPC)) {
       return "dce";
     }
-    return "";
+    return record.has(OF_OTHER_LOGS) ? OTHER : pathByWeakerSigns(record);
+  }
+
+  private static String pathByWeakerSigns(LogFieldValues record) {
+    if (!record.has(CLIENT)) {
+      return isOfZeekItself(record) ? OTHER : "";
+    } else if (record.has(PROTOCOL) && record.has(LIKE_CONN)) {
+      return "conn";
+    } else if (record.one(ACTION).startsWith("SMB::")) {
+      return "smb";
+    } else if (record.has(LIKE_KERBEROS) || (record.has(PRINCIPAL) && record.has(SUCCESS))) {
+      return "kerberos";
+    } else if (record.has(LIKE_RDP)) {
+      return "rdp";
+    }
+    return record.has(OF_OTHER_PROTOCOLS) ? OTHER : "";
+  }
+
+  /** Its reporter.log, cluster.log and known_hosts.log have no field of their own. */
+  private static boolean isOfZeekItself(LogFieldValues record) {
+    int others = record.fieldCount() - record.oneOfEach(TIMES).size();
+    return record.one(LEVEL).startsWith("Reporter::")
+        || (others == 2 && record.has(NODE) && record.has(MESSAGE))
+        || (others == 1 && EntityNameNormalizer.host(record.one(HTTP_HOST)) != null);
   }
 }

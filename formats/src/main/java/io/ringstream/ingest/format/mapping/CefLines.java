@@ -93,7 +93,8 @@ public final class CefLines {
       while (key > value && isOfKey(line.charAt(key - 1))) {
         key--;
       }
-      if (isKey(line.substring(key, equals)) && (key == start || line.charAt(key - 1) == ' ')) {
+      if (isKey(line.substring(key, equals))
+          && (key == start || line.charAt(key - 1) == ' ' || line.charAt(key - 1) == '\t')) {
         add(slot, line, value, key, into);
         slot = schema.slotOf(line.substring(key, equals));
         value = equals + 1;

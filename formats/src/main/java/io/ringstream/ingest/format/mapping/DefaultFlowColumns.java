@@ -14,6 +14,7 @@ final class DefaultFlowColumns {
   private static final Predicate<String> ADDRESS = CharMatcher.anyOf(".:")::matchesAnyOf;
   private static final Predicate<String> PORT = between(0, 65_535);
   private static final Predicate<String> COUNT = between(0, Long.MAX_VALUE);
+  private static final Predicate<String> SMALL_COUNT = between(1, FIRST_SECONDS / 10);
   private static final Predicate<String> TIME = between(FIRST_SECONDS, 10 * FIRST_SECONDS);
   private static final List<Predicate<String>> COLUMNS =
       List.of(
@@ -36,6 +37,18 @@ final class DefaultFlowColumns {
 
   static boolean mayHold(int column, String word) {
     return column < COLUMNS.size() && (word.equals("-") || COLUMNS.get(column).test(word));
+  }
+
+  /**
+   * The same for that column in a layout of the user's, which has its own version, and may have
+   * been rewritten. A column of -1 is none of the default ones.
+   */
+  static boolean mayHoldElsewhere(int column, String word) {
+    Predicate<String> values = column < 0 ? COUNT : COLUMNS.get(column);
+    if (values.equals(TIME)) {
+      return !SMALL_COUNT.test(word);
+    }
+    return !(values.equals(ADDRESS) || values.equals(PORT)) || mayHold(column, word);
   }
 
   private static Predicate<String> between(long least, long most) {

@@ -47,7 +47,7 @@ record Functions(String name, List<Term> terms) {
       case "size" -> size();
       case "int" -> whole();
       case "first" -> first();
-      case "address" -> entity(EntityNameNormalizer::host);
+      case "address" -> eachInScope(Functions::address);
       case "host" -> entity(EntityNameNormalizer::machine);
       case "domain" -> entity(EntityNameNormalizer::domain);
       case "server" ->
@@ -105,14 +105,29 @@ record Functions(String name, List<Term> terms) {
 
   private Term entity(Function<String, @Nullable String> normalizer) {
     return eachInScope(
-        (scope, value) -> {
-          String entity = value.isEmpty() ? null : normalizer.apply(value);
-          if (entity != null && EntityNameNormalizer.isOfEveryMachine(entity)) {
-            scope.noteLoopback();
-            return "";
-          }
-          return requireNonNullElse(entity, "");
-        });
+        (scope, value) -> unlessLoopback(scope, value.isEmpty() ? null : normalizer.apply(value)));
+  }
+
+  private static String address(Scope scope, String value) {
+    if (value.isEmpty()) {
+      return "";
+    }
+    String host =
+        scope.readsEndpoints()
+            ? EntityNameNormalizer.hostOfEndpoint(value)
+            : EntityNameNormalizer.host(value);
+    if (host == null && !MissingValues.contains(value)) {
+      scope.setBadAddress(true);
+    }
+    return unlessLoopback(scope, host);
+  }
+
+  private static String unlessLoopback(Scope scope, @Nullable String entity) {
+    if (entity != null && EntityNameNormalizer.isOfEveryMachine(entity)) {
+      scope.noteLoopback();
+      return "";
+    }
+    return requireNonNullElse(entity, "");
   }
 
   /** Applies a function to a text, or to each text of a list. */
@@ -214,9 +229,11 @@ record Functions(String name, List<Term> terms) {
     List<Expression<String>> texts = terms.stream().map(Term::text).toList();
     return Term.ofText(
         scope -> {
+          boolean hadBadAddress = scope.hasBadAddress();
           for (int at = 0; at < texts.size(); at++) {
             String value = texts.get(at).in(scope);
             if (!value.isEmpty()) {
+              scope.setBadAddress(hadBadAddress); // This value stands in for the others.
               return value;
             }
           }

@@ -58,7 +58,8 @@ public record Mapping(
     return MappingCompiler.compile(text);
   }
 
-  public Scope newScope() {
-    return new Scope(schema.newValues(), variableCount);
+  /** With {@code readsEndpoints}, an address may be in brackets or have its port. */
+  public Scope newScope(boolean readsEndpoints) {
+    return new Scope(schema.newValues(), variableCount, readsEndpoints);
   }
 }

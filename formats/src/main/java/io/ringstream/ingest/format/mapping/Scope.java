@@ -12,11 +12,16 @@ public final class Scope {
 
   private final LogFieldValues record;
   private final @Nullable Object[] variables;
+  private final boolean[] restsOnBadAddress;
+  private final boolean readsEndpoints;
   private boolean hasLoopback;
+  private boolean hasBadAddress;
   private long work;
   private long allowedWork;
 
-  Scope(LogFieldValues record, int variableCount) {
+  Scope(LogFieldValues record, int variableCount, boolean readsEndpoints) {
+    this.readsEndpoints = readsEndpoints;
+    this.restsOnBadAddress = new boolean[variableCount];
     this.record = record;
     this.variables = new Object[variableCount];
   }
@@ -29,6 +34,7 @@ public final class Scope {
   public void reset() {
     Arrays.fill(variables, null);
     hasLoopback = false;
+    hasBadAddress = false;
     work = 0;
     allowedWork = FREE_WORK;
   }
@@ -42,13 +48,31 @@ public final class Scope {
     hasLoopback = true;
   }
 
+  /** Whether some result is empty because a text that should be an address is none. */
+  public boolean hasBadAddress() {
+    return hasBadAddress;
+  }
+
+  public void setBadAddress(boolean isBad) {
+    hasBadAddress = isBad;
+  }
+
+  boolean readsEndpoints() {
+    return readsEndpoints;
+  }
+
   /** A variable is computed when it is first needed. */
   Object variable(int index, Expression<?> definition) throws BadRecordException {
     Object value = variables[index];
     if (value == null) {
+      boolean hadBadAddress = hasBadAddress;
+      hasBadAddress = false;
       value = definition.in(this);
       variables[index] = value;
+      restsOnBadAddress[index] = hasBadAddress;
+      hasBadAddress = hadBadAddress;
     }
+    hasBadAddress |= restsOnBadAddress[index];
     return value;
   }
 

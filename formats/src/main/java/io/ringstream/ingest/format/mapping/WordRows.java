@@ -8,6 +8,7 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.logs.LogFieldValues;
 import io.ringstream.ingest.format.logs.LogSchema;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,27 @@ public final class WordRows {
   private final LogColumns stated;
   private final String sender;
   private final int[] ofMapping;
-  private final Map<Integer, int[]> ofLayouts = new HashMap<>();
-  private int @Nullable [] ofHeader;
+  private final boolean mixesLogs;
+  private final Map<Integer, Layout> layouts = new HashMap<>();
+  private @Nullable Layout ofHeader;
 
-  /** {@code isFlowLog} is for the built-in mapping, whose columns no user has stated. */
-  public WordRows(Mapping mapping, boolean isFlowLog, LogColumns stated, String sender) {
+  /** {@code defaultColumns} has each title's place among the mapping's columns, or -1. */
+  private record Layout(int[] slots, int[] defaultColumns) {
+    boolean fits(List<String> words) {
+      return words.size() == slots.length
+          && IntStream.range(0, words.size())
+              .allMatch(
+                  at -> DefaultFlowColumns.mayHoldElsewhere(defaultColumns[at], words.get(at)));
+    }
+  }
+
+  /**
+   * @param isFlowLog for the built-in mapping, whose columns no user has stated
+   * @param mixesLogs for an agent, which may not say which file a row is from
+   */
+  public WordRows(
+      Mapping mapping, boolean isFlowLog, LogColumns stated, String sender, boolean mixesLogs) {
+    this.mixesLogs = mixesLogs;
     this.isFlowLog = isFlowLog;
     this.mapping = mapping;
     this.stated = stated;
@@ -40,7 +57,7 @@ public final class WordRows {
     for (List<String> layout : stated.layouts()) {
       List<String> titles = titlesIn(String.join(" ", layout));
       if (titles.stream().filter(title -> knows(mapping, title)).count() >= 2) {
-        ofLayouts.put(titles.size(), slotsOf(titles));
+        layouts.put(titles.size(), layoutOf(titles));
       }
     }
   }
@@ -61,11 +78,15 @@ public final class WordRows {
   /** Returns false if the line is a header, which then describes the rows after it. */
   public boolean read(String line, LogFieldValues into) throws BadRecordException {
     if (isHeader(mapping, line)) {
-      ofHeader = slotsOf(titlesIn(line));
+      ofHeader = layoutOf(titlesIn(line));
       return false;
     }
     List<String> words = WORDS.splitToList(line);
-    int[] slots = ofHeader != null ? ofHeader : slotsWithoutHeader(words);
+    Layout header = ofHeader;
+    int[] slots =
+        header == null || (mixesLogs && isFlowLog && !header.fits(words))
+            ? slotsWithoutHeader(words)
+            : header.slots();
     // A flow log's further columns may hold the true ends of a flow through a gateway.
     if (words.size() < slots.length || (words.size() > slots.length && isFlowLog)) {
       throw new BadRecordException(
@@ -82,18 +103,24 @@ public final class WordRows {
 
   /** A row that looks like the default layout may have swapped ports, so even that is stated. */
   private int[] slotsWithoutHeader(List<String> words) throws BadRecordException {
-    int[] listed = ofLayouts.get(words.size());
-    if (listed != null) {
-      return listed;
-    }
     boolean beginsAsDefault =
         isFlowLog
             && IntStream.range(0, words.size())
                 .allMatch(at -> DefaultFlowColumns.mayHold(at, words.get(at)));
+    Layout listed = layouts.get(words.size());
+    if (listed != null && (!isFlowLog || listed.fits(words))) {
+      boolean isAlsoDefault =
+          beginsAsDefault && stated.hasDefault() && words.size() == ofMapping.length;
+      if (isAlsoDefault && !Arrays.equals(listed.slots(), ofMapping) && addressesIn(words) >= 2) {
+        throw SenderFact.COLUMNS.missing(
+            sender, "They fit both default and a listed layout: give each log its own token.");
+      }
+      return listed.slots();
+    }
     if (isFlowLog ? beginsAsDefault && stated.hasDefault() : ofMapping.length > 0) {
       return ofMapping;
     }
-    long addresses = words.stream().filter(word -> EntityNameNormalizer.host(word) != null).count();
+    long addresses = addressesIn(words);
     boolean mayGiveLink = isFlowLog ? addresses >= 2 : words.size() >= 2;
     if (mayGiveLink && !stated.skipsOthers()) {
       throw SenderFact.COLUMNS.missing(sender);
@@ -109,5 +136,14 @@ public final class WordRows {
 
   private int[] slotsOf(List<String> titles) {
     return titles.stream().mapToInt(mapping.schema()::slotOf).toArray();
+  }
+
+  private Layout layoutOf(List<String> titles) {
+    return new Layout(
+        slotsOf(titles), titles.stream().mapToInt(mapping.columns()::indexOf).toArray());
+  }
+
+  private static long addressesIn(List<String> words) {
+    return words.stream().filter(word -> EntityNameNormalizer.host(word) != null).count();
   }
 }

@@ -37,7 +37,7 @@ rules:
   - when: >-
       title.contains("login") || title.contains("logon") || title.contains("authentication")
       || title.contains("log") && title.matches("(^|[^a-z])log(ged)? (in|on)(to)?([^a-z]|$)")
-    failed: '!outcome.contains("succe") || outcome.contains("unsucce") || blocked'
+    failed: '!outcome.contains("succe") || outcome.contains("unsucce") || outcome.contains("no") && outcome.matches("(^|[^a-z])not?[ _-]?succe") || blocked'
     skip: no_account
     links:
       - src: first(account(r.duser, r.dntdom), account(r.suser, r.sntdom))

@@ -9,7 +9,8 @@ let:
         ? r.userIdentity.onBehalfOf.identityStoreArn + "/" + r.userIdentity.onBehalfOf.userId : "",
       r.userIdentity.type == "SAMLUser" && r.userIdentity.userName.contains("@") ? r.userIdentity.userName : ""))
   # A service's address would join all who use the service. The console passes its user's on.
-  client: 'r.userIdentity.invokedBy in ["", "signin.amazonaws.com", "AWS Internal"] ? address(r.sourceIPAddress) : ""'
+  ofService: r.sourceIPAddress == "AWS Internal" || r.sourceIPAddress.contains("aws") || r.sourceIPAddress.contains("amazon")
+  client: '!ofService && r.userIdentity.invokedBy in ["", "signin.amazonaws.com", "AWS Internal"] ? address(r.sourceIPAddress) : ""'
   signIn: r.eventName == "ConsoleLogin"
   assumesRole: r.eventName.startsWith("AssumeRole")
 require: has(r.eventName)

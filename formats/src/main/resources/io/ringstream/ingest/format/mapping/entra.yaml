@@ -18,5 +18,5 @@ rules:
       - src: >-
           has(r.userPrincipalName) || has(r.UserPrincipalName) ? account(first(r.userPrincipalName, r.UserPrincipalName))
           : first(account(first(r.userId, r.UserId)), account(first(r.servicePrincipalId, r.ServicePrincipalId)))
-        dst: address(first(r.ipAddress, r.IPAddress, r.callerIpAddress))
+        dst: address(first(r.ipAddress, r.IPAddress, r.callerIpAddress, r.IpAddress))
         kind: '"logon"'

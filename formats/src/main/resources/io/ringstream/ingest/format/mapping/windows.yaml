@@ -24,7 +24,7 @@ let:
     : isMachine && realm.contains(".") ? host(userName.split("$")[0] + "." + realm)
     : account(r.AuthenticationPackageName == "NTLM" ? userName.split(":")[0] : userName, realm)
   logon: 'isMachine ? "machine-logon" : "logon"'
-  client: address(first(r.IpAddress, r.ClientAddress, r.source.ip))
+  client: 'r.ClientAddress == "LOCAL" ? "" : address(first(r.IpAddress, r.ClientAddress, r.source.ip))'
 
   source: address(first(r.SourceIp, r.SourceAddress, r.source.ip))
   destination: address(first(r.DestinationIp, r.DestAddress, r.destination.ip))
@@ -78,7 +78,7 @@ rules:
   - when: id == "22" && sysmon
     links:
       - src: computer
-        dst: first(address(query), domain(query))
+        dst: 'domain(query) == "" ? "" : first(address(query), domain(query))'
         kind: '"dns"'
       - extra: name-to-address
         src: domain(query)
