@@ -24,3 +24,5 @@ and would have held up every collector of a Zeek cluster. Zeek's reader now deci
 
 It is assumed to read only the status code. So a missing fact gets 503 for the whole request. An unreadable event cannot get that, since it would block the queue for good.
 A 400 would drop its good neighbours, so the request succeeds, and the status names the token and the fault for an hour.
+
+`EveryRecordIsAccountedForTest` sends generated records on six routes, and trusts only the status code and the status. Its first run found that a warning on `/v1/links` reached neither.

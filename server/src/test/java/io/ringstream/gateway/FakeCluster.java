@@ -99,7 +99,7 @@ public final class FakeCluster
   volatile IngestFiles ingestFiles = new FakeIngestFiles(() -> answer(true, "ingestFiles"));
   public volatile boolean slow;
   public volatile long clockAheadMillis;
-  volatile int featureLevel = FeatureLevels.SECOND;
+  public volatile int featureLevel = FeatureLevels.SECOND;
   public volatile long watchBytes;
   public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;

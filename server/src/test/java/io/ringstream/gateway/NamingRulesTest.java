@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Link;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -75,6 +76,8 @@ class NamingRulesTest extends GatewayFixture {
 
   @Test
   void aTableIsNamedByTheNewAssets() throws IOException {
+    cluster.featureLevel = FeatureLevels.THIRD;
+
     assertThat(save("csv", "src_ip,dst_ip\n10.0.1.7,198.51.100.1\n").src())
         .isEqualTo("host:new.corp.example");
   }

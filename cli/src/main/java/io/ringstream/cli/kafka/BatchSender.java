@@ -1,7 +1,6 @@
 package io.ringstream.cli.kafka;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SenderFact;
@@ -17,9 +16,10 @@ import java.util.function.BooleanSupplier;
 
 /** Takes each batch to the cluster and its dead letters to their topic, however long that takes. */
 final class BatchSender {
-  private static final Duration PAUSE = Duration.ofSeconds(1);
+  static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final BiFunction<BatchIntent, byte[], Receipt> cluster;
+  private final DryRuns dryRuns;
   private final MessageValidator validator;
   private final BooleanSupplier hasSameMapping;
   private final DeadLetters deadLetters;
@@ -27,11 +27,13 @@ final class BatchSender {
 
   BatchSender(
       BiFunction<BatchIntent, byte[], Receipt> cluster,
+      DryRuns dryRuns,
       MessageValidator validator,
       BooleanSupplier hasSameMapping,
       DeadLetters deadLetters,
       Totals totals) {
     this.cluster = cluster;
+    this.dryRuns = dryRuns;
     this.validator = validator;
     this.hasSameMapping = hasSameMapping;
     this.deadLetters = deadLetters;
@@ -70,10 +72,17 @@ final class BatchSender {
     }
   }
 
-  /** By the same mapping, a name can be too long only once the cluster has named its realm. */
+  /**
+   * By the same mapping, the cluster finds more faults only with the token's facts, or in a name
+   * that is too long once its realm is named.
+   */
   private Sorted withoutUnreadable(Sorted batch, Refusal refusal) {
     if (!(refusal.where().get("line") instanceof Number line) || !hasSameMapping.getAsBoolean()) {
       throw unreadable(refusal.detail());
+    }
+    Sorted sorted = validator.asking(dryRuns::unreadable).sortAll(batch.readable());
+    if (!sorted.deadLetters().isEmpty()) {
+      return sorted;
     }
     return validator
         .withoutLine(
@@ -84,8 +93,12 @@ final class BatchSender {
   }
 
   private Sorted withinLimits(Sorted batch, Refusal refusal) {
-    Token.Limits passed = Json.MAPPER.convertValue(refusal.where(), Token.Limits.class);
-    Sorted allowed = validator.within(passed).sortAll(batch.readable());
+    Token.Limits passed = DryRuns.limitIn(refusal);
+    Sorted allowed =
+        validator
+            .within(passed)
+            .asking(body -> dryRuns.beyond(passed, body))
+            .sortAll(batch.readable());
     if (allowed.deadLetters().isEmpty()) {
       throw refusal;
     }

@@ -145,6 +145,7 @@ public final class KafkaCommand implements Callable<Integer> {
           new BatchSender(
               (intent, body) ->
                   cluster.saveWhole(intent.producer(), intent.sequence(), body, options),
+              new DryRuns(cluster::preview, options, totals::heldUp),
               validator,
               () -> Formats.named(formatName, cluster).mappingText().equals(format.mappingText()),
               new DeadLetters(producer, deadLetterTopic),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
@@ -12,6 +13,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.AccessTokenLimitCheck;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.mapping.Mapping;
@@ -23,9 +25,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Tells readable messages from dead letters, with the reader that the nodes have. A node's reply
@@ -42,6 +46,9 @@ final class MessageValidator {
   private final InstantSource clock;
   private final CsvTable table;
 
+  /** Finds the fault of a body that lacks a fact, which only the cluster may know. */
+  private final Function<byte[], Optional<String>> withTokensFacts;
+
   record DeadLetter(Message message, String reason) {}
 
   /** What the first {@code count} of some messages come to. */
@@ -52,6 +59,14 @@ final class MessageValidator {
   }
 
   MessageValidator(ParseOptions reading, InstantSource clock) {
+    this(withSomeZone(reading), clock, _ -> Optional.empty());
+  }
+
+  private MessageValidator(
+      ParseOptions reading,
+      InstantSource clock,
+      Function<byte[], Optional<String>> withTokensFacts) {
+    this.withTokensFacts = withTokensFacts;
     Columns columns = reading.format().isLog() ? Columns.UNSTATED : reading.declared().columns();
     if (reading.format() == BodyFormat.CSV && columns.listed().isEmpty()) {
       throw new Failure(
@@ -62,6 +77,21 @@ final class MessageValidator {
     this.table = new CsvTable(columns);
     // Options that no body could satisfy must stop the command, and not make every message dead.
     reader.read(InputStream.nullInputStream(), null, reading, _ -> {});
+  }
+
+  /** A link's local time is bad only if the token states no zone either, so the cluster decides. */
+  private static ParseOptions withSomeZone(ParseOptions reading) {
+    if (reading.format() != BodyFormat.LINKS) {
+      return reading;
+    }
+    var stated = new HashMap<>(reading.declared().parameters());
+    stated.putIfAbsent(Declarations.TIME_ZONE, "UTC");
+    return reading.with(new Declarations(stated));
+  }
+
+  /** One that asks this about the bodies that it cannot read without the token's facts. */
+  MessageValidator asking(Function<byte[], Optional<String>> cluster) {
+    return new MessageValidator(reading, clock, cluster);
   }
 
   Sorted sortAll(List<Message> messages) {
@@ -196,15 +226,18 @@ final class MessageValidator {
       if (parsed.links() > maxLinks) {
         return Optional.of("They give too many links.");
       }
-      return parsed.firstProblems().stream()
-          .findFirst()
-          .map(bad -> "Line " + bad.line() + ": " + bad.detail() + ".");
+      return firstOf(parsed.firstProblems());
     } catch (Refusal refusal) {
-      // Only the cluster knows what the token states.
       return SenderFact.missingIn(refusal).isPresent()
-          ? Optional.empty()
+          ? withTokensFacts.apply(body)
           : Optional.of(refusal.detail());
     }
+  }
+
+  static Optional<String> firstOf(List<Problem> problems) {
+    return problems.stream()
+        .findFirst()
+        .map(bad -> "Line " + bad.line() + ": " + bad.detail() + ".");
   }
 
   private boolean leavesQuoteOpen(Message message) {

@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.ringstream.api.Code;
@@ -53,6 +54,7 @@ final class AgentEvents {
   private final ParsedBodyBuilder packer;
   private final AgentBody body;
   private final String defaultFormat;
+  private final String sender;
   private final Function<BodyFormat, FormatReader> newReader;
   private final Map<BodyFormat, FormatReader> withoutHeader = new HashMap<>();
   private final Map<Table, FormatReader> withHeader = new HashMap<>();
@@ -70,6 +72,7 @@ final class AgentEvents {
     this.packer = packer;
     this.body = body;
     this.defaultFormat = reading.stated(SenderFact.DEFAULT_FORMAT).orElse("");
+    this.sender = reading.sender();
     this.putsStatedFirst = reading.naming().hasFourthRules();
     this.newReader = newReader;
   }
@@ -213,7 +216,12 @@ final class AgentEvents {
     if (!body.repliesByEvent()
         && !defaultFormat.equals(SenderFact.SKIP)
         && !FormatDetector.isBroken(event)) {
-      throw packer.missing(SenderFact.DEFAULT_FORMAT);
+      throw defaultFormat.isEmpty()
+          ? packer.missing(SenderFact.DEFAULT_FORMAT)
+          : SenderFact.DEFAULT_FORMAT.missing(
+              sender,
+              "The stated one, %s, does not exist."
+                  .formatted(Ascii.truncate(defaultFormat, 64, "")));
     }
     return new BadRecordException(
         "its format was not recognised, so name the index or source type after it");

@@ -55,6 +55,18 @@ public final class BodyFormat {
           VPCFLOW,
           CEF);
 
+  /** Below feature level 4, the account PC1$ of CORP.EXAMPLE is host:pc1.corp.example. */
+  private static final BodyFormat WINDOWS_OF_LEVEL_3 =
+      mapped(
+          "windows",
+          () ->
+              WINDOWS
+                  .mappingText()
+                  .orElseThrow()
+                  .replace(
+                      "isBuiltIn ? \"\"",
+                      "isBuiltIn ? \"\" : isMachine && realm.contains(\".\") ? host(userName.split(\"$\")[0] + \".\" + realm)"));
+
   private final String name;
   private final @Nullable Supplier<String> text;
   private final @Nullable LazyMapping mapping;
@@ -130,6 +142,13 @@ public final class BodyFormat {
 
   public Optional<Mapping> mapping() {
     return Optional.ofNullable(mapping).map(LazyMapping::get);
+  }
+
+  /** The mapping that gives the names which all nodes of that cluster give. */
+  Mapping mappingFor(Naming naming) {
+    return (this == WINDOWS && !naming.hasFourthRules() ? WINDOWS_OF_LEVEL_3 : this)
+        .mapping()
+        .orElseThrow();
   }
 
   /** The keys under which an outer object may list this format's records. */

@@ -35,6 +35,8 @@ final class EventToLinks {
   /** The kind of all links of the current record. */
   private String kind = "";
 
+  private String ownZone = "";
+
   EventToLinks(ParsedBodyBuilder packer, ParseOptions reading) {
     this.packer = packer;
     this.times = reading.times();
@@ -44,6 +46,7 @@ final class EventToLinks {
 
   void apply(LogFormat log, LogFieldValues record) throws BadRecordException {
     LogEvent event = log.event(record);
+    ownZone = log.zone(record);
     Outcome outcome =
         switch (event) {
           case LogEvent.Logon logon -> logon.succeeded() ? Outcome.SUCCEEDED : Outcome.FAILED_LOGON;
@@ -112,7 +115,7 @@ final class EventToLinks {
     join(account, clients);
     joinToServers(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());
     joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, logon.ends());
-    if (name != null && links.hasLocalAccount()) {
+    if (name != null && links.wantsComputer()) {
       links.setComputer(ownerOf(name, logon));
     }
     if (links.wantsSid()) {
@@ -176,7 +179,9 @@ final class EventToLinks {
     }
     long bestMillis = Long.MIN_VALUE;
     for (String time : ends.times()) {
-      long millis = TimestampParser.ofLog(times.zoned(time));
+      long millis =
+          TimestampParser.ofLog(
+              DeviceTimeParser.isLocal(time) ? times.inOwnZone(ownZone).zoned(time) : time);
       if (millis >= FIRST_LIKELY_MILLIS && millis <= lastLikelyMillis) {
         return millis;
       } else if (bestMillis < FIRST_LIKELY_MILLIS) {

@@ -30,7 +30,8 @@ interface FormatReader {
   static FormatReader of(
       BodyFormat format, ParseOptions reading, ParsedBodyBuilder packer, JsonObjectParser objects) {
     if (format == BodyFormat.LINKS) {
-      var links = new JsonLinksFormat(packer, reading.times());
+      var links =
+          new JsonLinksFormat(packer, reading.times(), reading.skipErrors() || packer.isInEvent());
       var usual = new FastLinkParser(packer, reading.nowMillis());
       return piece ->
           new JsonRecordSplitter(piece, packer, objects)

@@ -37,8 +37,10 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
 
   private final DeviceTimeParser times;
   private final OtherTimeKeys otherTimes;
+  private final boolean skipsErrors;
 
-  JsonLinksFormat(ParsedBodyBuilder packer, DeviceTimeParser times) {
+  JsonLinksFormat(ParsedBodyBuilder packer, DeviceTimeParser times, boolean skipsErrors) {
+    this.skipsErrors = skipsErrors;
     this.packer = packer;
     this.times = times;
     this.otherTimes = new OtherTimeKeys(packer, times);
@@ -91,9 +93,9 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
     packer.link(src, dst, timeMillis, ownSensor, tags, ownKind);
   }
 
-  /** Otherwise such a time makes a bad link, whose sender is told so. */
+  /** Otherwise such a time refuses the whole body, which no sender takes for success. */
   private boolean takesLocalTimes() {
-    return times.statedZone() != null || packer.isInEvent();
+    return times.statedZone() != null || skipsErrors;
   }
 
   private static LinkFieldBuffer text(JsonParser json, LinkFieldBuffer into)

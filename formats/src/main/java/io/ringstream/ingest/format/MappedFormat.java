@@ -30,7 +30,7 @@ final class MappedFormat {
   private final Supplier<WordRows> newRows;
 
   MappedFormat(BodyFormat format, ParsedBodyBuilder packer, ParseOptions reading) {
-    this.mapping = format.mapping().orElseThrow();
+    this.mapping = format.mappingFor(reading.naming());
     this.packer = packer;
     this.links = new RecordLinks(packer, reading, false);
     this.scope = mapping.newScope(reading.naming().hasFourthRules());
@@ -142,7 +142,7 @@ final class MappedFormat {
       if (lostAnEnd) {
         packer.warn(BAD_ADDRESS_WARNING);
       }
-      if (links.hasLocalAccount()) {
+      if (links.wantsComputer()) {
         links.setComputer(mapping.computer().in(scope));
       }
       if (links.wantsSid()) {

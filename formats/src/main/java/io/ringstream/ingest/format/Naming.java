@@ -23,6 +23,9 @@ public record Naming(
     Realm.Table realms,
     Supplier<Assets> assets,
     int featureLevel) {
+  static final int COMPLETING_LEVEL = 3;
+  static final int FOURTH_LEVEL = 4;
+
   public static final Naming NONE = new Naming("", new Realm.Table(Map.of()));
 
   public Naming(String tokenSite, Realm.Table realms) {
@@ -30,12 +33,12 @@ public record Naming(
   }
 
   public boolean completesLocalNames() {
-    return featureLevel >= 3;
+    return featureLevel >= COMPLETING_LEVEL;
   }
 
   /** Whether the rules of feature level 4 hold, which docs/names.md lists. */
   boolean hasFourthRules() {
-    return featureLevel >= 4;
+    return featureLevel >= FOURTH_LEVEL;
   }
 
   /** Returns the body's site or the empty string, and refuses a site that cannot be used. */

@@ -97,7 +97,8 @@ final class OtherTimeKeys {
 
   private long millisAt(int place) throws BadRecordException {
     try {
-      return CellText.timeMillis(times.zoned(values.get(place)), packer.defaultTimeMillis());
+      return CellText.timeMillis(
+          times.under(keys.get(place)).zoned(values.get(place)), packer.defaultTimeMillis());
     } catch (BadRecordException unreadable) {
       throw new BadRecordException(
           "under %s, %s".formatted(CellText.shown(keys.get(place)), unreadable.detail()));

@@ -28,7 +28,7 @@ import java.util.function.LongConsumer;
  */
 public final class RealmNames {
   private static final int MAX_WARNINGS = 5;
-  private static final int NETBIOS_CHARS = 15;
+  static final int NETBIOS_CHARS = 15;
   private static final String FULL_WARNING =
       "The table of realms is full, so accounts of further realms keep their whole realm, and do not meet its short name. See \"ringstream realm --help\".";
 
@@ -125,8 +125,31 @@ public final class RealmNames {
     return fits ? entity + realm.substring(shortName.length()) : entity;
   }
 
-  /** Gives an account of that realm's short name the whole realm, unless its machine shows one. */
-  static String inStatedRealm(String realm, String machine, String entity) {
+  /**
+   * Gives an account of that realm's short name the whole realm. If its machine is in another known
+   * realm with that first label, the account gets that one.
+   */
+  String inStatedRealm(String realm, String machine, String entity) {
+    String label = Realm.firstLabel(realm);
+    if (!AccountNames.realmOf(entity).equals(label)) {
+      return entity;
+    }
+    String name = Ascii.toLowerCase(machine);
+    int start = name.indexOf("." + label + ".");
+    String shown = start < 0 ? realm : name.substring(start + 1);
+    boolean isKnown = table.containsKey(shown) || newRealms.contains(shown);
+    return entity + (isKnown ? shown : realm).substring(label.length());
+  }
+
+  /** Whether the realm is that machine's name, and no domain is known to have it too. */
+  boolean isOwnRealmOf(String machine, String realm) {
+    return isNameOf(machine, realm)
+        && !machine.contains("." + realm + ".")
+        && table.values().stream().noneMatch(known -> known.name().equals(realm));
+  }
+
+  /** It leaves the account short if the machine's name has that label anywhere. */
+  static String inStatedRealmOfLevel3(String realm, String machine, String entity) {
     String label = Realm.firstLabel(realm);
     boolean isShown = Ascii.toLowerCase(machine).contains("." + label + ".");
     return !isShown && AccountNames.realmOf(entity).equals(label)

@@ -50,6 +50,7 @@ final class RecordLinks {
   private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
   private final List<Draft> drafts = new ArrayList<>();
   private final boolean completesLocalNames;
+  private final boolean hasFourthRules;
   private final Set<String> localAccounts = new HashSet<>();
   private String computer = "";
   private String domainSid = "";
@@ -61,6 +62,7 @@ final class RecordLinks {
     this.keepsSelfLinks = keepsSelfLinks;
     this.assets = packer.assets();
     this.completesLocalNames = reading.naming().completesLocalNames();
+    this.hasFourthRules = reading.naming().hasFourthRules();
     this.realms = reading.naming().realms();
     this.statedRealm = reading.stated(SenderFact.REALM).map(SenderFact.REALM::normalize).orElse("");
     reading.extras().forEach(extra -> extras.add(OptionalLinkKind.named(extra)));
@@ -129,8 +131,12 @@ final class RecordLinks {
     return drafts.isEmpty();
   }
 
+  boolean wantsComputer() {
+    return hasFourthRules ? hasAccount() : hasLocalAccount();
+  }
+
   /** Whether the record has an account such as root, which belongs to one machine. */
-  boolean hasLocalAccount() {
+  private boolean hasLocalAccount() {
     for (Draft draft : drafts) {
       if (AccountNames.isLocal(draft.src()) || AccountNames.isLocal(draft.dst())) {
         return completesLocalNames;
@@ -165,6 +171,10 @@ final class RecordLinks {
     if (hasLocalAccount()) {
       placeLocalAccounts(timeMillis);
     }
+    boolean knowsComputer = hasFourthRules && !computer.isEmpty();
+    if (knowsComputer) {
+      rename(name -> isOfComputer(name) ? placed(locate(computer, timeMillis), name) : name);
+    }
     separateCommonAddresses();
     if (sensorName.indexOf('.') >= 0 && hasAccount()) {
       String logger = "host:" + sensorName;
@@ -174,13 +184,20 @@ final class RecordLinks {
       rename(name -> packer.realms().inRealmOf(sensorName, name, isLogonThere));
     }
     if (!statedRealm.isEmpty() && hasAccount()) {
-      rename(name -> RealmNames.inStatedRealm(statedRealm, sensorName, name));
+      rename(
+          name ->
+              hasFourthRules
+                  ? packer.realms().inStatedRealm(statedRealm, sensorName, name)
+                  : RealmNames.inStatedRealmOfLevel3(statedRealm, sensorName, name));
     }
     if (!domainSid.isEmpty()) {
       rename(
           name ->
               isAccount(name) && !localAccounts.contains(name)
-                  ? packer.realms().inDomain(domainSid, sensorName, name, kindPrefix.isEmpty())
+                  ? packer
+                      .realms()
+                      .inDomain(
+                          domainSid, knowsComputer ? "" : sensorName, name, kindPrefix.isEmpty())
                   : name);
     }
     if (assets.rows() > 0 || !packer.site().isEmpty() || packer.awaitsSite()) {
@@ -218,15 +235,26 @@ final class RecordLinks {
             .findFirst();
     if (owner.isPresent()) {
       String host = locate(owner.get(), timeMillis);
-      rename(
-          name -> {
-            if (!AccountNames.isLocal(name)) {
-              return name;
-            }
-            localAccounts.add(AccountNames.at(host, name));
-            return AccountNames.at(host, name);
-          });
+      rename(name -> AccountNames.isLocal(name) ? placed(host, name) : name);
     }
+  }
+
+  private String placed(String host, String account) {
+    String local = AccountNames.at(host, account);
+    localAccounts.add(local);
+    return local;
+  }
+
+  /**
+   * Windows writes a local account with its machine's short name, which other machines have too.
+   */
+  private boolean isOfComputer(String entity) {
+    String realm = AccountNames.realmOf(entity);
+    return !realm.isEmpty()
+        && !localAccounts.contains(entity)
+        && !entity.contains("$@")
+        && !realm.equals(Realm.firstLabel(statedRealm))
+        && packer.realms().isOwnRealmOf(computer.substring("host:".length()), realm);
   }
 
   /** Links each end to itself instead. That joins nobody, and a watch on either still sees it. */

@@ -27,13 +27,11 @@ final class RowEnds {
   record Ends(List<String> sources, List<String> destinations) {}
 
   private final ParsedBodyBuilder packer;
-  private final boolean isVerbatim;
-  private final boolean followsTitles;
+  private final boolean rewritesNames;
 
   RowEnds(ParsedBodyBuilder packer, ParseOptions reading) {
     this.packer = packer;
-    this.isVerbatim = reading.declared().isVerbatim();
-    this.followsTitles = !isVerbatim && reading.naming().completesLocalNames();
+    this.rewritesNames = !reading.declared().isVerbatim() && reading.naming().completesLocalNames();
   }
 
   /** Whether a title says what the names are, so that they are spelled as in logs. */
@@ -82,7 +80,7 @@ final class RowEnds {
       throws BadRecordException {
     var names = new ArrayList<String>(1);
     NameKind kind = kindOf(layout, end);
-    for (String written : isVerbatim ? List.of(cell) : NameCell.names(end, cell, packer::warn)) {
+    for (String written : rewritesNames ? NameCell.names(end, cell, packer::warn) : List.of(cell)) {
       String name = SharedNames.contains(written) ? null : kind.entityOf(written);
       if (name == null) {
         packer.warn(SHARED_NAME_WARNING);
@@ -97,6 +95,6 @@ final class RowEnds {
   }
 
   private NameKind kindOf(TableLayout layout, Field end) {
-    return followsTitles ? layout.nameKind(end) : NameKind.UNSAID;
+    return rewritesNames ? layout.nameKind(end) : NameKind.UNSAID;
   }
 }

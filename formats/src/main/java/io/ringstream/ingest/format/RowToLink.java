@@ -42,6 +42,7 @@ final class RowToLink {
   private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
   private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
   private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
+  private boolean hasSeenWholeTime;
 
   RowToLink(ParsedBodyBuilder packer, ParseOptions reading) {
     this.packer = packer;
@@ -99,7 +100,8 @@ final class RowToLink {
   private void link(TableLayout layout, Cells row, List<String> tags) throws BadRecordException {
     RowEnds.Ends names = ends.read(layout, row);
     String time = layout.text(row, Field.TIME).strip();
-    long timeMillis = layout.has(Field.TIME) ? millisIn(time) : nowMillis;
+    long timeMillis =
+        layout.has(Field.TIME) ? millisIn(layout, layout.columnOf(Field.TIME), time) : nowMillis;
     if (timeMillis < FIRST_LIKELY_MILLIS) {
       timeMillis = laterTime(layout, row).orElse(timeMillis);
     }
@@ -186,14 +188,14 @@ final class RowToLink {
   /** The first likely time under another known title. An unknown title could mean an expiry. */
   private OptionalLong laterTime(TableLayout layout, Cells row) throws BadRecordException {
     for (int column : layout.spareTimeColumns()) {
-      OptionalLong millis = likelyTime(row.texts().get(column));
+      OptionalLong millis = likelyTime(layout, column, row.texts().get(column));
       if (millis.isPresent()) {
         return millis;
       }
     }
     for (int column : layout.possibleTimeColumns()) {
       String text = row.texts().get(column);
-      if (CellText.looksLikeTime(text) && likelyTime(text).isPresent()) {
+      if (CellText.looksLikeTime(text) && likelyTime(layout, column, text).isPresent()) {
         throw new BadRecordException(
             "time lies before 1974, but %s has %s: to say which column has the link's time, %s"
                 .formatted(
@@ -205,19 +207,28 @@ final class RowToLink {
     return OptionalLong.empty();
   }
 
-  /** A row that was cut short may have lost its zone, so a table does not wait for one. */
-  private long millisIn(String time) throws BadRecordException {
-    if (times.statedZone() == null && DeviceTimeParser.isLocal(time)) {
+  /**
+   * A local time waits for its zone, unless it ends its row and follows rows that have zones: then
+   * the row was probably cut short.
+   */
+  private long millisIn(TableLayout layout, int column, String time) throws BadRecordException {
+    if (!DeviceTimeParser.isLocal(time)) {
+      long millis = CellText.timeMillis(time, nowMillis);
+      hasSeenWholeTime = true;
+      return millis;
+    }
+    DeviceTimeParser own = times.under(layout.titles().get(column));
+    if (own.statedZone() == null && hasSeenWholeTime && column == layout.titles().size() - 1) {
       throw new BadRecordException(
           "time has no zone: state one with --time-zone or time_zone=, or write %s in RFC 3339, with a time zone"
               .formatted(CellText.shown(time)));
     }
-    return CellText.timeMillis(times.zoned(time), nowMillis);
+    return CellText.timeMillis(own.zoned(time), nowMillis);
   }
 
-  private OptionalLong likelyTime(String cell) {
+  private OptionalLong likelyTime(TableLayout layout, int column, String cell) {
     try {
-      long millis = millisIn(cell.strip());
+      long millis = millisIn(layout, column, cell.strip());
       return millis < FIRST_LIKELY_MILLIS ? OptionalLong.empty() : OptionalLong.of(millis);
     } catch (BadRecordException _) {
       return OptionalLong.empty();

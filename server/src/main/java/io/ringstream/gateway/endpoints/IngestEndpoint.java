@@ -71,7 +71,7 @@ public final class IngestEndpoint implements AutoCloseable {
             batch ->
                 isDryRun
                     ? pipeline.preview(batch).thenApply(Object.class::cast)
-                    : save(call, batch).thenApply(Object.class::cast));
+                    : save(call, batch).thenApply(receipt -> notedForShipper(call, receipt)));
   }
 
   /** Saves what an agent sent. {@code defaultFormat} holds if the query names none. */
@@ -81,26 +81,31 @@ public final class IngestEndpoint implements AutoCloseable {
     return submission(
             call, Objects.requireNonNullElse(call.query().optional("format"), defaultFormat), agent)
         .thenCompose(batch -> save(call, batch))
-        .whenComplete((receipt, failure) -> noteUnheard(call, agent, receipt, failure));
+        .whenComplete(
+            (receipt, failure) -> {
+              if (failure == null) {
+                noteUnheard(call, receipt, agent != null && agent.repliesByEvent());
+              } else if (RpcException.cause(failure) instanceof Refusal refusal
+                  && !refusal.code().isTemporary()) {
+                note(call, Mishap.REFUSED, refusal.detail());
+              }
+            });
   }
 
-  /** Makes the status say what an agent is not told, or may not pass on to anybody. */
-  private void noteUnheard(
-      AdmittedRequest call,
-      @Nullable AgentBody agent,
-      @Nullable Receipt receipt,
-      @Nullable Throwable failure) {
-    boolean hearsOfEach = agent != null && agent.repliesByEvent();
-    if (receipt != null && !receipt.problems().isEmpty() && !hearsOfEach) {
+  /** A sensor that does not number its batches is a shipper, which reads only the status code. */
+  private Object notedForShipper(AdmittedRequest call, Receipt receipt) {
+    if (call.producer() == null && !call.isFromAdmin()) {
+      noteUnheard(call, receipt, false);
+    }
+    return receipt;
+  }
+
+  private void noteUnheard(AdmittedRequest call, Receipt receipt, boolean hearsOfEachFault) {
+    if (!receipt.problems().isEmpty() && !hearsOfEachFault) {
       note(call, Mishap.UNREADABLE, receipt.problems().getFirst().detail() + ".");
     }
-    if (receipt != null && !receipt.warnings().isEmpty()) {
+    if (!receipt.warnings().isEmpty()) {
       note(call, Mishap.DOUBTFUL, receipt.warnings().getFirst());
-    }
-    if (failure != null
-        && RpcException.cause(failure) instanceof Refusal refusal
-        && !refusal.code().isTemporary()) {
-      note(call, Mishap.REFUSED, refusal.detail());
     }
   }
 

@@ -260,7 +260,7 @@ class CsvFormatTest {
 
   @Test
   void aTimeThatCannotBeReadIsNeverThatOfArrival() {
-    for (String time : List.of("", "NULL", "01/02/2026", "2026-01-02 03:04:05", "1.77E+09")) {
+    for (String time : List.of("", "NULL", "01/02/2026", "1.77E+09")) {
       assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\na,b," + time + "\n"))
           .hasMessageContainingAll("Line 2: time", time);
     }

@@ -41,7 +41,7 @@ class ShippedSourcesTest {
         .containsExactly(
             "account:ann@mill host:pc1.mill.example logon",
             "account:ann@mill host:10.0.0.9 logon",
-            "host:pc2.mill.example host:pc1.mill.example machine-logon",
+            "account:pc2$@mill host:pc1.mill.example machine-logon",
             "account:ann@mill host:10.0.0.8 logon",
             "host:pc1.mill.example host:10.0.0.2 tcp/445",
             "host:pc1.mill.example host:10.0.0.1 address",
@@ -125,7 +125,7 @@ class ShippedSourcesTest {
   @ParameterizedTest
   @CsvSource({
     "2026-04-01 12:00:00, 2026-04-01T10:00:00Z",
-    "Jan 02 2026 12:00:00.250 CST, 2026-01-02T11:00:00.250Z",
+    "Jan 02 2026 12:00:00.250 MEZ, 2026-01-02T11:00:00.250Z",
     "Dec 31 12:00:00, 2025-12-31T11:00:00Z"
   })
   void aTimeWithoutASureZoneNeedsOneStated(String time, Instant inOslo) {

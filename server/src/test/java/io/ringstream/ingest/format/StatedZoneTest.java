@@ -52,7 +52,8 @@ class StatedZoneTest {
     assertThat(links(read(inOslo(BodyFormat.CSV), table)))
         .extracting(Link::time)
         .containsExactly(NEW_YEAR, NEW_YEAR);
-    assertThat(read(as(BodyFormat.CSV), table).firstProblems())
+    String cutShort = "src,dst,time\nc,d,2026-01-01T00:00:00Z\na,b,2026-01-01T00:00:00";
+    assertThat(read(as(BodyFormat.CSV), cutShort).firstProblems())
         .singleElement()
         .satisfies(it -> assertThat(it.detail()).contains("--time-zone"));
   }

@@ -23,7 +23,8 @@ public final class CommonAddresses {
           "host:168.63.129.16", // Azure
           "host:100.100.100.200", // Alibaba Cloud
           "host:fd20:ce::254", // Google Cloud
-          "domain:metadata.google.internal");
+          "domain:metadata.google.internal",
+          "domain:..localmachine"); // What Windows asks for to find its own addresses
 
   /** Most clouds have their metadata in the first, and AWS also its DNS and its time. */
   private static final List<String> BEGINNINGS = List.of("host:169.254.169.", "host:fd00:ec2::");

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the times that devices write, which may lack a zone or, as in syslog, a year.
+ * Parses the times that devices write, which may lack a zone or, as in syslog, a year. The zone
+ * that a record gives comes before the stated one, and none is guessed.
  *
  * @param statedZone the zone that the sender has stated for times without one
  * @param sender the name of its token
@@ -27,6 +28,7 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
   private static final Pattern WITH_MONTH_NAME =
       Pattern.compile(
           "([A-Z][a-z]{2}) {1,2}(\\d\\d?)(?: (\\d{4}))? (\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)(?: ?([A-Z+-]\\S{0,40}))?");
+  private static final Pattern ZONE_NAME = Pattern.compile("(?![AP]M$)[A-Z]\\S{0,40}");
   private static final CharMatcher OF_FRACTION = CharMatcher.anyOf(".0123456789");
   private static final int LOCAL_CHARS = "2026-01-01 00:00:00".length();
   private static final int FIRST_COLON = "2026-01-01 00".length();
@@ -39,6 +41,29 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
   private static final Set<String> WINTER_ZONES =
       Set.of("WET", "CET", "EET", "EST", "CST", "MST", "PST");
 
+  private static final Pattern WITH_OFFSET =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]++([+-](?!00:?00)\\d\\d:?\\d\\d)");
+  private static final Pattern OF_UTC = Pattern.compile("(?i:(?<!o)utc|gmt)(?! ?[+-])");
+
+  /** A device writes its record and syslog's head within this time of each other. */
+  private static final long SAME_CLOCK_MILLIS = 120_000;
+
+  /** The parser for a record that names this zone beside its times. Any other text is no zone. */
+  public DeviceTimeParser inOwnZone(String name) {
+    try {
+      return name.isEmpty()
+          ? this
+          : new DeviceTimeParser(ZoneId.of(name, SUMMER_ZONES), nowMillis, sender);
+    } catch (DateTimeException unknown) {
+      return this;
+    }
+  }
+
+  /** The parser for the times under a title or key, which may be one such as UtcTime. */
+  public DeviceTimeParser under(String title) {
+    return OF_UTC.matcher(title).find() ? inOwnZone("Z") : this;
+  }
+
   /** Returns the first time whose zone is known. One from an unset clock counts only if all are. */
   public long firstOf(List<String> times) throws BadRecordException {
     Long latest = null;
@@ -46,7 +71,7 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
     for (String time : times) {
       Long millis;
       try {
-        millis = parse(time);
+        millis = withOffsetOfTwin(time, times.getLast()).parse(time);
       } catch (BadRecordException broken) {
         if (lacksZone) {
           break; // With a zone, an earlier time would have counted.
@@ -67,6 +92,26 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
       throw new BadRecordException("time is missing");
     }
     return TimestampParser.inRange(latest);
+  }
+
+  /** If another of the record's times shows the same clock with its offset, that is the zone. */
+  private DeviceTimeParser withOffsetOfTwin(String time, String other) {
+    if (other.length() <= LOCAL_CHARS || other.equals(time)) {
+      return this;
+    }
+    Matcher offset = WITH_OFFSET.matcher(other);
+    if (!offset.matches()) {
+      return this;
+    }
+    try {
+      DeviceTimeParser own = inOwnZone(offset.group(1));
+      Long millis = own.parse(time);
+      return millis != null && Math.abs(millis - TimestampParser.ofLog(other)) <= SAME_CLOCK_MILLIS
+          ? own
+          : this;
+    } catch (BadRecordException _) {
+      return this;
+    }
   }
 
   /** Whether it is shaped like RFC 3339 without a zone. */
@@ -94,6 +139,12 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
     if (isLocal(time)) {
       return inZone(time, null);
     }
+    int space = time.indexOf(' ', LOCAL_CHARS);
+    if (space > 0
+        && isLocal(time.substring(0, space))
+        && ZONE_NAME.matcher(time).region(space + 1, time.length()).matches()) {
+      return inZone(time.substring(0, space), time.substring(space + 1));
+    }
     return TimestampParser.ofLog(time.replace(" +", "+").replace(" -", "-"));
   }
 
@@ -119,18 +170,20 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis, Stri
   }
 
   /** An abbreviation such as CST means several zones, so the JDK knows none by it. */
-  private @Nullable ZoneId zoneNamed(@Nullable String name) {
+  private @Nullable ZoneId zoneNamed(@Nullable String name, int year) throws BadRecordException {
     try {
       return name == null ? statedZone : ZoneId.of(name, SUMMER_ZONES);
     } catch (DateTimeException unknown) {
-      return statedZone;
+      return statedZone == null || name == null
+          ? statedZone
+          : ZoneAbbreviations.meaning(name, statedZone, year);
     }
   }
 
   private @Nullable Long inZone(String local, @Nullable String zoneName) throws BadRecordException {
     // First, so that a time which no zone could mend does not wait for one.
     Instant asIfUtc = Instant.ofEpochMilli(TimestampParser.rfc3339(local + "Z"));
-    ZoneId zone = zoneNamed(zoneName);
+    ZoneId zone = zoneNamed(zoneName, asIfUtc.atZone(ZoneOffset.UTC).getYear());
     if (zone == null) {
       return null;
     }

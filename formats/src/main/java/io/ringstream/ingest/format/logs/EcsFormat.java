@@ -23,6 +23,7 @@ public final class EcsFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field TIME = SCHEMA.field("@timestamp");
   private static final Field TIMES = SCHEMA.field("@timestamp", "event.created", "event.ingested");
+  private static final Field ZONE = SCHEMA.field("event.timezone");
   private static final Field START = SCHEMA.field("event.start");
   private static final Field SENSOR =
       SCHEMA.field("observer.name", "observer.hostname", "host.name", "agent.name");
@@ -157,6 +158,11 @@ public final class EcsFormat implements LogFormat {
             || record.has(SURICATA_ACTION, "blocked")
             || WINDOWS.isBlocked(record);
     return isBlocked ? Outcome.BLOCKED : Outcome.SUCCEEDED;
+  }
+
+  @Override
+  public String zone(LogFieldValues record) {
+    return record.one(ZONE);
   }
 
   @Override

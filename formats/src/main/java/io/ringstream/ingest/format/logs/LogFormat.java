@@ -10,4 +10,9 @@ public interface LogFormat {
 
   /** What became of the record's traffic. A logon states its own outcome. */
   Outcome outcome(LogFieldValues record);
+
+  /** The zone that the record names for its local times, or the empty string. */
+  default String zone(LogFieldValues record) {
+    return "";
+  }
 }

@@ -1,9 +1,11 @@
 package io.ringstream.ingest.format.logs;
 
+import com.google.common.primitives.Ints;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.Set;
 
@@ -19,6 +21,7 @@ public final class OcsfFormat implements LogFormat {
   private static final String FTP_ACTIVITY = "4008";
   private static final String SUCCESS = "1";
   private static final String REFUSE = "5";
+  private static final int MAX_OFFSET_MINUTES = 1080;
   private static final Set<String> DENIED = Set.of("2", "Denied");
   private static final Set<String> BLOCKING =
       Set.of("2", "Blocked", "6", "Dropped", "25", "Rejected");
@@ -39,6 +42,7 @@ public final class OcsfFormat implements LogFormat {
   private static final Field DISPOSITION = SCHEMA.field("disposition_id", "disposition");
   private static final Field STATUS = SCHEMA.field("status_id");
   private static final Field STATUS_NAME = SCHEMA.field("status");
+  private static final Field OFFSET_MINUTES = SCHEMA.field("timezone_offset");
   private static final Field START = SCHEMA.field("start_time", "start_time_dt");
   private static final Field TIMES =
       SCHEMA.field("time", "time_dt", "end_time", "metadata.logged_time");
@@ -84,6 +88,14 @@ public final class OcsfFormat implements LogFormat {
             || BLOCKING.contains(record.one(DISPOSITION))
         ? Outcome.BLOCKED
         : Outcome.SUCCEEDED;
+  }
+
+  @Override
+  public String zone(LogFieldValues record) {
+    Integer minutes = Ints.tryParse(record.one(OFFSET_MINUTES));
+    return minutes == null || minutes < -MAX_OFFSET_MINUTES || minutes > MAX_OFFSET_MINUTES
+        ? ""
+        : ZoneOffset.ofTotalSeconds(60 * minutes).getId();
   }
 
   @Override

@@ -19,7 +19,10 @@ public enum ZeekDefaultColumns {
   SSL("ssl", "\t(-|(D?TLS|SSL|unknown)[^\t]*+)(ANY){3}FLAG(ANY){2}FLAG\t.*", "- - - server_name"),
   HTTP("http", "\t\\d++(ANY){22,23}", "- - host"),
   KERBEROS("kerberos", "\t(AS|TGS|-)(ANY){2}\t[TF-](ANY){10}", "- client - success"),
-  NTLM("ntlm", "(ANY){6}\t[TF-]", "username - domainname - - - success");
+  NTLM(
+      "ntlm",
+      "(ANY){6}\t[TF-]",
+      "username - domainname server_nb_computer_name server_dns_computer_name - success");
 
   private final String path;
   private final Pattern shape;

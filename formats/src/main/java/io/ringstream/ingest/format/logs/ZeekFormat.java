@@ -39,6 +39,8 @@ public final class ZeekFormat implements LogFormat {
   private static final Field PRINCIPAL = SCHEMA.field("client");
   private static final Field USER = SCHEMA.field("username");
   private static final Field REALM = SCHEMA.field("domainname");
+  private static final Field SERVER_SHORT_NAME = SCHEMA.field("server_nb_computer_name");
+  private static final Field SERVER_WHOLE_NAME = SCHEMA.field("server_dns_computer_name");
   private static final Field SUCCESS = SCHEMA.field("success");
   private static final Field SSH_SUCCESS = SCHEMA.field("auth_success");
   private static final Field RDP_RESULT = SCHEMA.field("result");
@@ -142,7 +144,9 @@ public final class ZeekFormat implements LogFormat {
       case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, serverName(record));
       case "kerberos" -> new LogEvent.Logon(ends, record.one(PRINCIPAL), "", succeeded);
       case "ntlm" ->
-          new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded).byNtlm();
+          new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded)
+              .byNtlm()
+              .at(ownerOfNtlmAccount(record));
       case "rdp", "ssh", "smb" -> new LogEvent.Connection(ends, kind, "");
       case "dce" -> new LogEvent.Connection(ends, "dce-rpc", "");
       case "" ->
@@ -150,6 +154,11 @@ public final class ZeekFormat implements LogFormat {
               "it has no _path or #path, and its fields do not show which of Zeek's logs it is from, if any");
       default -> new LogEvent.Other();
     };
+  }
+
+  /** The server's whole name, if the account is one of its own. */
+  private static String ownerOfNtlmAccount(LogFieldValues record) {
+    return record.has(SERVER_SHORT_NAME, record.one(REALM)) ? record.one(SERVER_WHOLE_NAME) : "";
   }
 
   private static String serverName(LogFieldValues record) throws BadRecordException {

@@ -137,7 +137,7 @@ public final class TableLayout {
   }
 
   @SuppressWarnings("EnumOrdinal") // The array never leaves this class, and every row reads it.
-  private int columnOf(Field field) {
+  public int columnOf(Field field) {
     return columnOfField[field.ordinal()];
   }
 }

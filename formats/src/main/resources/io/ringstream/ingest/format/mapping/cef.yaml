@@ -30,8 +30,12 @@ let:
     : omitsScheme || isWeb && urlStart.startsWith("www.") || urlStart.contains(".") && urlStart == r.dhost.lowerAscii() ? server("http://" + urlStart)
     : server(urlStart + "/")
   ownTime: first(r.start, r.rt, r.end)
-  zone: 'has(r.dtz) && r.dtz.matches("^[A-Z+-][^ ]{0,40}$") && ownTime.matches("^[A-Z][a-z]{2} [ 0-9:.]+$") ? " " + r.dtz : ""'
-time: '[ownTime + zone, r.rt, r.end, first(r.FTNTFGTeventtime, r.FortinetFortiGateeventtime).substring(0, 10), r.syslogTime]'
+  zone: 'has(r.dtz) && r.dtz.matches("^[A-Z+-][^ ]{0,40}$") ? " " + r.dtz : ""'
+  # The zone is for the times that end with their seconds.
+  ownZone: 'zone != "" && ownTime.matches("[ T][0-9]{2}:[0-9]{2}:[0-9.]+$") ? zone : ""'
+  receiptZone: 'zone != "" && r.rt.matches("[ T][0-9]{2}:[0-9]{2}:[0-9.]+$") ? zone : ""'
+  headZone: 'zone != "" && r.syslogTime.matches("[ T][0-9]{2}:[0-9]{2}:[0-9.]+$") ? zone : ""'
+time: '[ownTime + ownZone, r.rt + receiptZone, r.end, first(r.FTNTFGTeventtime, r.FortinetFortiGateeventtime).substring(0, 10), r.syslogTime + headZone]'
 sensor: first(r.dvchost, r.dvc, r.deviceExternalId)
 rules:
   - when: >-

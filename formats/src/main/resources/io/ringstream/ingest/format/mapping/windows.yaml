@@ -18,10 +18,8 @@ let:
   isMachine: userName.endsWith("$") || userName.contains("$@")
   # Windows translates the names of its built-in accounts, but not their ids.
   isBuiltIn: sid.startsWith("S-1-5-") && !sid.startsWith("S-1-5-21-") && !isMachine
-  # PC1$ of CORP.EXAMPLE is pc1.corp.example. The short realm CORP does not say that.
   user: >-
     isBuiltIn ? ""
-    : isMachine && realm.contains(".") ? host(userName.split("$")[0] + "." + realm)
     : account(r.AuthenticationPackageName == "NTLM" ? userName.split(":")[0] : userName, realm)
   logon: 'isMachine ? "machine-logon" : "logon"'
   client: 'r.ClientAddress == "LOCAL" ? "" : address(first(r.IpAddress, r.ClientAddress, r.source.ip))'
@@ -43,13 +41,15 @@ let:
     : int(sourcePort) < 1024 && int(destinationPort) >= 1024 && destinationPort != "2049"
       || int(sourcePort) < 32768 && int(destinationPort) >= 32768
   query: first(r.QueryName, r.dns.question.name).lowerAscii()
+  # Beside the event's own time, this may be when a collector got it. So that one waits for its zone.
+  stamp: 'r.EventTime.startsWith("2") || r.TimeCreated.startsWith("2") && r.TimeCreated.substring(4, 5) == "-" ? "" : r["@timestamp"]'
   # By default, Fluent Bit lists an event's values without their names.
   lacksNames: >-
     has(r.StringInserts) && first(userName, source, query) == ""
     && (sysmon && id in ["3", "22"] || security && id in ["4624", "4768", "4769", "4770", "4778", "5156"])
 
 require: id != "" && !lacksNames
-time: '[has(r.UtcTime) && !r.UtcTime.contains("T") ? r.UtcTime + "Z" : r.UtcTime, r.EventTime, r.TimeCreated.substring(4, 5) == "-" ? r.TimeCreated : "", r["@timestamp"], r.TimeCreated]'
+time: '[has(r.UtcTime) && !r.UtcTime.contains("T") ? r.UtcTime + "Z" : r.UtcTime, r.EventTime, r.TimeCreated.substring(4, 5) == "-" ? r.TimeCreated : "", stamp, r.TimeCreated]'
 sensor: computerName
 rules:
   - when: outbound && (id == "3" && sysmon || id in ["5156", "5157", "5152"] && security)

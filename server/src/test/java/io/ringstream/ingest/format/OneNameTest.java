@@ -1,0 +1,131 @@
+package io.ringstream.ingest.format;
+
+import static io.ringstream.ingest.format.Bodies.as;
+import static io.ringstream.ingest.format.Bodies.json;
+import static io.ringstream.ingest.format.Bodies.links;
+import static io.ringstream.ingest.format.Bodies.named;
+import static io.ringstream.ingest.format.Bodies.read;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Realm;
+import io.ringstream.ingest.format.field.Assets;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One entity has one name in every format, and two never share one. */
+class OneNameTest {
+  private static final Realm.Table REALMS =
+      new Realm.Table(Map.of("corp.one.example", new Realm("corp", Realm.State.SET)));
+
+  /** One logon of USER of REALM at MACHINE, whose short name is SHORT. */
+  private static final Map<BodyFormat, String> LOGONS =
+      Map.of(
+          BodyFormat.WINDOWS,
+          "{'EventID':4624,'Computer':'MACHINE','@timestamp':1767225600,'TargetUserName':'USER','TargetDomainName':'REALM','IpAddress':'10.0.0.1'}",
+          BodyFormat.ECS,
+          "{'@timestamp':1767225600,'host.name':'MACHINE','winlog':{'event_id':4624,'event_data':{'TargetUserName':'USER','TargetDomainName':'REALM','IpAddress':'10.0.0.1'}}}",
+          BodyFormat.OCSF,
+          "{'class_uid':3002,'activity_id':1,'status_id':1,'time':1767225600000,'user':{'name':'USER','domain':'REALM'},'src_endpoint.ip':'10.0.0.1','dst_endpoint.hostname':'MACHINE'}",
+          BodyFormat.ZEEK,
+          "{'_path':'ntlm','ts':1767225600,'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','username':'USER','domainname':'REALM','success':true,'server_nb_computer_name':'SHORT','server_dns_computer_name':'MACHINE'}",
+          BodyFormat.CEF,
+          "CEF:0|a|b|1|1|login|1|rt=1767225600000 src=10.0.0.1 dhost=MACHINE duser=USER dntdom=REALM outcome=success");
+
+  @ParameterizedTest
+  @CsvSource({
+    "Ann, CORP, db1.corp.one.example, ann@corp",
+    "websvc$, CORP.ONE.EXAMPLE, db1.corp.one.example, websvc$@corp",
+    "websvc$, CORP, db1.corp.one.example, websvc$@corp",
+    "Administrator, SRV01, srv01.mill.example, administrator@srv01.mill.example",
+    "Administrator, SRV01, srv01.yard.example, administrator@srv01.yard.example",
+    "bob, WORKSTATION-FIN, workstation-fin-02.mill.example, bob@workstation-fin-02.mill.example",
+    "ann, CORP, corp.dmz.example, ann@corp",
+    "ann, MILL, mill.mill.example, ann@mill"
+  })
+  void theSameLogonGivesTheSameAccountInEveryFormat(
+      String user, String realm, String machine, String account) {
+    LOGONS
+        .keySet()
+        .forEach(
+            format ->
+                assertThat(account(format, naming("", 4), user, realm, machine))
+                    .as("%s", format)
+                    .isEqualTo("account:" + account));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pc1.corp.two.example, corp.two.example",
+    "pc1.emea.corp.two.example, corp.two.example",
+    "pc1.corp.unknown.example, corp.two.example",
+    "pc1.emea.corp.one.example, corp"
+  })
+  void aStatedRealmHoldsUnlessTheMachineIsInAnotherKnownOne(String machine, String realm) {
+    var table =
+        new Realm.Table(
+            Map.of(
+                "corp.one.example",
+                new Realm("corp", Realm.State.SET),
+                "corp.two.example",
+                new Realm("corp.two.example", Realm.State.SET)));
+    var naming = new Naming("", Map.of("realm", "corp.two.example"), table, () -> Assets.NONE, 4);
+
+    assertThat(account(BodyFormat.WINDOWS, naming, "ann", "CORP", machine))
+        .isEqualTo("account:ann@" + realm);
+  }
+
+  @Test
+  void noNameChangesBeforeTheFinalize() {
+    BodyFormat windows = BodyFormat.WINDOWS;
+    assertThat(account(windows, naming("", 3), "PC1$", "CORP.ONE.EXAMPLE", "db1"))
+        .isEqualTo("host:pc1.corp.one.example");
+    assertThat(account(windows, naming("", 3), "ann", "SRV01", "srv01.mill.example"))
+        .isEqualTo("account:ann@srv01");
+    assertThat(
+            account(windows, naming("corp.two.example", 3), "ann", "CORP", "a.b.corp.two.example"))
+        .isEqualTo("account:ann@corp");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PC1$, CORP.ONE.EXAMPLE, db1",
+    "ann, SRV01, srv01.mill.example",
+    "ann, WORKSTATION-FIN, workstation-fin-02"
+  })
+  void eachNewNameFollowsFromTheOldOne(String user, String realm, String machine) {
+    String before = account(BodyFormat.WINDOWS, naming("", 3), user, realm, machine);
+    String after = account(BodyFormat.WINDOWS, naming("", 4), user, realm, machine);
+
+    assertThat(LevelRenames.newNames(before, 3, REALMS))
+        .singleElement()
+        .matches(
+            it -> it.equals(after) || (it.endsWith("*") && after.startsWith(it.replace("*", ""))));
+    assertThat(LevelRenames.newNames(before, 4, REALMS)).isEmpty();
+  }
+
+  @Test
+  void aTablesIdKeepsItsFractionBelowLevel3() {
+    assertThat(Bodies.pairs(read(named(as(BodyFormat.CSV), naming("", 2)), "src,dst\n102.0,b")))
+        .containsExactly("102.0 b");
+    assertThat(LevelRenames.newNames("account:102.0", 2, REALMS)).containsExactly("account:102");
+  }
+
+  private static Naming naming(String statedRealm, int level) {
+    Map<String, String> facts = statedRealm.isEmpty() ? Map.of() : Map.of("realm", statedRealm);
+    return new Naming("", facts, REALMS, () -> Assets.NONE, level);
+  }
+
+  private static String account(
+      BodyFormat format, Naming naming, String user, String realm, String machine) {
+    String label = Realm.firstLabel(machine);
+    String record =
+        json(LOGONS.getOrDefault(format, ""))
+            .replace("USER", user)
+            .replace("REALM", realm)
+            .replace("MACHINE", machine)
+            .replace("SHORT", label.substring(0, Math.min(15, label.length())));
+    return links(read(named(as(format), naming), record)).getFirst().src();
+  }
+}
