@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class NamingRulesTest extends GatewayFixture {
   private volatile boolean hasAsked;
   private volatile boolean hasSite;
-  private volatile boolean forbidsTags;
+  private volatile List<String> oldTags = List.of();
+  private volatile List<String> newTags = List.of();
 
   @BeforeEach
   void missTheChanges() {
@@ -49,8 +50,7 @@ class NamingRulesTest extends GatewayFixture {
             return Optional.of(
                 new Token(name, Token.Role.SENSOR, "", null, "", Instant.EPOCH)
                     .withSite(hasAsked && hasSite ? "oslo" : "")
-                    .withLimits(
-                        new Token.Limits(null, hasAsked && forbidsTags ? List.of() : null, null)));
+                    .withLimits(new Token.Limits(null, hasAsked ? newTags : oldTags, null)));
           }
         };
     start();
@@ -84,10 +84,25 @@ class NamingRulesTest extends GatewayFixture {
 
   @Test
   void aLogIsHeldToTheNewLimitsOfItsToken() throws IOException {
-    forbidsTags = true;
+    oldTags = List.of("t");
 
     assertThat(connect().call(POST + "?format=zeek&tag=t", connectionFrom("10.0.0.5")).status())
         .isEqualTo(403);
+  }
+
+  @Test
+  void plainLinksCannotGiveATagThatWasJustForbidden() throws IOException {
+    oldTags = List.of("t");
+
+    assertThat(connect().call(POST + "?tag=t", LINK).status()).isEqualTo(403);
+  }
+
+  @Test
+  void plainLinksAreNotForbiddenATagThatWasJustAllowed() throws IOException {
+    newTags = List.of("t");
+
+    assertThat(connect().call(POST + "?tag=t", LINK).status()).isEqualTo(503);
+    assertThat(connect().call(POST + "?tag=t", LINK).status()).isEqualTo(200);
   }
 
   @Test

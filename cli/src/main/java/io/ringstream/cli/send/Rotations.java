@@ -1,5 +1,6 @@
 package io.ringstream.cli.send;
 
+import com.google.common.base.CharMatcher;
 import io.ringstream.cli.terminal.Failure;
 import java.io.File;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 class Rotations {
   private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|zst|xz|bz2|lz4|zip|Z)$");
   private static final Pattern DATED = Pattern.compile("20\\d\\d[._/-]?\\d\\d|\\p{XDigit}{10}");
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern NUMBER = Pattern.compile("@\\p{XDigit}+|\\d+");
 
   /** Some file systems keep times this coarsely, so a newer time may hide a further change. */
@@ -191,7 +193,19 @@ class Rotations {
   }
 
   private String nameBelow(Path root, Path rotation) {
-    return root.relativize(rotation).toString().replace(stemOf(realLog), "");
+    return withoutStem(root.relativize(rotation).toString());
+  }
+
+  /** A stem such as that of 2.log may also be a rotation's number, or a part of its date. */
+  private String withoutStem(String name) {
+    String stem = stemOf(realLog);
+    if (!DIGITS.matchesAllOf(stem)) {
+      return name.replace(stem, "");
+    }
+    Matcher whole = Pattern.compile("(?<!\\d)" + stem + "(?!\\d)").matcher(name);
+    return whole.find(name.lastIndexOf('/') + 1)
+        ? name.substring(0, whole.start()) + name.substring(whole.end())
+        : name;
   }
 
   boolean isDated(Path rotation) {
@@ -268,7 +282,7 @@ class Rotations {
 
   /** What a neighbour such as app.log.err has in common with its own rotations. */
   String familyOf(String neighbour) {
-    return neighbour.replace(stemOf(realLog), "").replaceFirst("[._-]*\\d.*", "");
+    return withoutStem(neighbour).replaceFirst("[._-]*\\d.*", "");
   }
 
   /** Whether a file may have come to the log's folder, or left it, since that time. */

@@ -173,8 +173,11 @@ final class Feed {
     }
     try {
       boolean isSuffix = value.startsWith("*.");
-      var domain = InternetDomainName.from(inAscii(value.substring(isSuffix ? 2 : 0)));
-      return Optional.of((isSuffix ? "*." : "domain:") + domain)
+      String ascii = inAscii(value.substring(isSuffix ? 2 : 0));
+      // A host's name cannot have a label such as _dmarc, but a DNS question can.
+      var domain = InternetDomainName.from(ascii.replace('_', 'x'));
+      return Optional.of(
+              (isSuffix ? "*." : "domain:") + ascii.substring(0, domain.toString().length()))
           .filter(_ -> isSuffix || domain.hasParent());
     } catch (IllegalArgumentException noDomain) {
       return Optional.empty();

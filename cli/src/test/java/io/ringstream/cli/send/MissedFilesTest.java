@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,19 @@ class MissedFilesTest extends FollowedLogFixture {
     write("e f\n");
 
     assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
+  void aLogWhoseNameIsANumberHasItsRotationsInOrder() throws IOException {
+    List<String> oldestFirst =
+        List.of("2.log.3", "2.log.2", "2.log.1", "2.log.20270102-090503", "2.log.20270112-010203");
+    for (String name : oldestFirst) {
+      append(name, "a b\n");
+    }
+
+    assertThat(new Rotations(dir.resolve("2.log"), null).list())
+        .map(it -> String.valueOf(it.path().getFileName()))
+        .isEqualTo(oldestFirst);
   }
 
   @Test

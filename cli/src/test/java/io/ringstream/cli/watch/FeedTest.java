@@ -126,6 +126,13 @@ class FeedTest {
             "domain:ab--c.xn--b-eha.example");
   }
 
+  @Test
+  void aLabelMayBeginWithAnUnderscore() {
+    feed.read("_X.bad.example.", Feed.Format.PLAIN);
+
+    assertThat(feed.expiries()).containsOnlyKeys("domain:_x.bad.example");
+  }
+
   /** UTS 46 maps Σ to σ everywhere, while the lower case of a word ends in ς. */
   @Test
   void aDomainInCapitalsIsTheOneThatABrowserWouldVisit() {

@@ -232,11 +232,21 @@ final class RecordLinks {
         Stream.concat(
                 Stream.of(computer), drafts.stream().flatMap(it -> Stream.of(it.dst(), it.src())))
             .filter(name -> name.startsWith("host:"))
-            .findFirst();
+            .findFirst()
+            .or(this::endWithoutPrefix);
     if (owner.isPresent()) {
       String host = locate(owner.get(), timeMillis);
       rename(name -> AccountNames.isLocal(name) ? placed(host, name) : name);
     }
+  }
+
+  /** In a table such as User,Server only the account's title may be known. */
+  private Optional<String> endWithoutPrefix() {
+    return drafts.stream()
+        .flatMap(it -> Stream.of(it.dst(), it.src()))
+        .filter(name -> hasFourthRules && !name.contains(":"))
+        .map(name -> "host:" + Ascii.toLowerCase(name))
+        .findFirst();
   }
 
   private String placed(String host, String account) {

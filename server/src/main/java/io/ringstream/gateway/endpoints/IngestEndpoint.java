@@ -130,6 +130,9 @@ public final class IngestEndpoint implements AutoCloseable {
               if (!(RpcException.cause(failure) instanceof Refusal refusal)) {
                 return CompletableFuture.failedFuture(failure);
               }
+              if (refusal.code() == Code.FORBIDDEN) {
+                return confirmForbidden(batch, refusal);
+              }
               Optional<SenderFact> missing = SenderFact.missingIn(refusal);
               boolean isShipper = batch.producer() == null;
               missing
@@ -165,18 +168,40 @@ public final class IngestEndpoint implements AutoCloseable {
           "Content-Type", "must not be multipart: send the file as the body");
     }
     long sequence = sequence(call);
-    // Of all the settings, only a zone can change what plain links mean.
     boolean needsSettings =
         agent != null
             || !BodyFormat.find(formatName).equals(Optional.of(BodyFormat.LINKS))
             || cluster
                 .ingestFiles()
                 .token(call.caller())
-                .filter(it -> !it.stated(SenderFact.TIME_ZONE).isEmpty())
+                .filter(IngestEndpoint::shapesLinks)
                 .isPresent();
     return needsSettings
         ? cluster.ingestFiles().refresh().thenApply(_ -> batch(call, formatName, agent, sequence))
         : completedFuture(batch(call, formatName, agent, sequence));
+  }
+
+  /** Plain links of any other token do not wait for the controller, unless they are forbidden. */
+  private static boolean shapesLinks(Token token) {
+    Token.Limits limits = token.limits();
+    return !token.stated(SenderFact.TIME_ZONE).isEmpty()
+        || limits.sensorPrefix() != null
+        || (limits.tags() != null && !limits.tags().isEmpty());
+  }
+
+  /** A 403 is final, so it must not rest on limits that have been changed. */
+  private CompletableFuture<Receipt> confirmForbidden(Submission batch, Refusal refusal) {
+    ParseOptions reading = batch.reading();
+    return cluster
+        .ingestFiles()
+        .refresh()
+        .thenApply(
+            _ -> {
+              Optional<Token> token = cluster.ingestFiles().token(reading.sender());
+              throw token.filter(it -> !it.limits().equals(reading.limits())).isPresent()
+                  ? Refusal.unavailable("The token's limits have just changed. Send it again.")
+                  : refusal;
+            });
   }
 
   private Submission batch(

@@ -73,6 +73,7 @@ class NoSilentDropsTest {
   @ValueSource(
       strings = {
         "'host':'10.0.0.1'",
+        "'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','id.resp_p':445",
         "'level':'Reporter::INFO','message':'done'",
         "'node':'logger','message':'got hello'",
         "'peer':'zeek','percent_lost':0",

@@ -7,12 +7,14 @@ import static io.ringstream.ingest.format.Bodies.named;
 import static io.ringstream.ingest.format.Bodies.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Realm;
 import io.ringstream.ingest.format.field.Assets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One entity has one name in every format, and two never share one. */
 class OneNameTest {
@@ -110,6 +112,53 @@ class OneNameTest {
     assertThat(Bodies.pairs(read(named(as(BodyFormat.CSV), naming("", 2)), "src,dst\n102.0,b")))
         .containsExactly("102.0 b");
     assertThat(LevelRenames.newNames("account:102.0", 2, REALMS)).containsExactly("account:102");
+  }
+
+  @Test
+  void rootGetsItsMachineThoughThatColumnsTitleIsUnknown() {
+    ParseOptions table = Bodies.withColumns(as(BodyFormat.CSV), "src=User,dst=Box");
+
+    assertThat(Bodies.pairs(read(table, "User,Box\nroot,Web1\nroot,web2")))
+        .containsExactly("account:root@web1 Web1", "account:root@web2 web2");
+  }
+
+  @Test
+  void windowsNameForItselfJoinsNobody() {
+    String question =
+        json(
+            "{'EventID':22,'SourceName':'Sysmon','Computer':'pc1','@timestamp':1767225600,'QueryName':'..localmachine'}");
+
+    assertThat(links(read(as(BodyFormat.WINDOWS), question)))
+        .hasSize(2)
+        .allMatch(link -> link.src().equals(link.dst()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A site does not reach short names", withExceptions = KnownBug.class)
+  void machinesThatLogOnlyAShortNameStayApartAtTwoSites() {
+    String inOslo = account(BodyFormat.WINDOWS, new Naming("oslo", REALMS), "ann", "PC", "pc");
+    String inLima = account(BodyFormat.WINDOWS, new Naming("lima", REALMS), "ann", "PC", "pc");
+
+    KnownBug.showsIn(() -> assertThat(inOslo).isNotEqualTo(inLima));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Local accounts come from a fixed list", withExceptions = KnownBug.class)
+  void anUnlistedAccountWithoutARealmBelongsToItsMachine() {
+    String atOne = account(BodyFormat.ECS, naming("", 4), "deploy", "", "web1");
+    String atOther = account(BodyFormat.ECS, naming("", 4), "deploy", "", "web2");
+
+    KnownBug.showsIn(() -> assertThat(atOne).isNotEqualTo(atOther));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stated realm applies only to its first label",
+      withExceptions = KnownBug.class)
+  void aStatedRealmMayHaveAnotherShortName() {
+    String account = account(BodyFormat.ZEEK, naming("ad.two.example", 4), "ann", "CORP", "db1");
+
+    KnownBug.showsIn(() -> assertThat(account).isNotEqualTo("account:ann@corp"));
   }
 
   private static Naming naming(String statedRealm, int level) {

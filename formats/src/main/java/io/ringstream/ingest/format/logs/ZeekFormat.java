@@ -20,6 +20,8 @@ public final class ZeekFormat implements LogFormat {
 
   private static final CharMatcher NOT_A_LETTER = CharMatcher.inRange('a', 'z').negate();
 
+  private static final Set<String> LOGON_PORTS = Set.of("88", "135", "139", "445");
+
   /** The kind of a record that is known to give no link. */
   private static final String OTHER = "other";
 
@@ -223,7 +225,9 @@ public final class ZeekFormat implements LogFormat {
     } else if (record.has(LIKE_RDP)) {
       return "rdp";
     }
-    return record.has(OF_OTHER_PROTOCOLS) ? OTHER : "";
+    // Zeek logs a session of Kerberos or NTLM even if it saw nothing but its ends.
+    boolean isEmptyLogon = !record.has(PROTOCOL) && LOGON_PORTS.contains(record.one(SERVER_PORT));
+    return isEmptyLogon || record.has(OF_OTHER_PROTOCOLS) ? OTHER : "";
   }
 
   /** Its reporter.log, cluster.log and known_hosts.log have no field of their own. */
