@@ -1139,6 +1139,7 @@ paths:
         evaluated at a cut's time keeps every link.
         Setting or changing a hold cancels, in the same step, every cut that has not taken effect.
         The same request again changes nothing, and lists the same cuts. Another predicate for a hold that is in force gets 409 without `If-Match`.
+        A hold that has a `warning` is confirmed by setting it as it stands, with `If-Match`. A hold that is known to miss a new name gets 409.
         There may be 64 holds, of 256 KiB in all.
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -1883,7 +1884,7 @@ paths:
       description: >
         The body is CSV of up to 4 MiB and 50,000 rows, as names.md describes. Only an admin may
         send it. Links that are already saved keep their names, and watches gain the new ones. It gets
-        409 if a hold, mute, view or policy would miss a new name, or a watch cannot follow.
+        409 if a mute or a view would miss a new name, or a watch cannot follow.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -1948,8 +1949,8 @@ paths:
       tags: [cluster]
       summary: Give a realm its short name, or keep it whole
       description: >
-        It gets 409 if another realm has that name, if the table has 1,024 realms, or if a hold, mute,
-        view, policy or watch would miss the new name. Links that are already saved keep their names.
+        It gets 409 if another realm has that name, if the table has 1,024 realms, or if a mute,
+        view or watch would miss the new name. Links that are already saved keep their names.
       parameters:
         - $ref: "#/components/parameters/Realm"
         - $ref: "#/components/parameters/IfMatch"
@@ -1980,7 +1981,7 @@ paths:
       operationId: removeRealm
       tags: [cluster]
       summary: Free a realm's name, so that its next logon is treated as its first
-      description: It gets 409 if a hold, mute, view, policy or watch would miss the whole realm.
+      description: It gets 409 if a mute, view or watch would miss the whole realm.
       parameters:
         - $ref: "#/components/parameters/Realm"
         - $ref: "#/components/parameters/IfMatch"
@@ -2073,8 +2074,8 @@ paths:
         The caller makes the secret, which is `rs_` and 64 random lower-case hexadecimal digits, and
         sends only its SHA-256. To rotate, give the present hash as `previous_sha256`: both secrets
         then work, until a request without that field retires the old one. Until then another rotation gets 409. A name has up to 32
-        characters, and its role never changes. Another `site` or `realm` gets 409 if a hold, mute, view,
-        policy or watch would miss the new names.
+        characters, and its role never changes. Another `site` or `realm` gets 409 if a mute, view
+        or watch would miss the new names.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IfMatch"
@@ -3968,6 +3969,7 @@ components:
               keep: {$ref: "#/components/schemas/Predicate"}
               set_by: {type: string}
               set_at: {type: string, format: date-time}
+              warning: {type: string, description: "Which further links it keeps until it is set again, because names may have changed. Missing if there are none."}
         cancelled:
           type: array
           items: {type: string}

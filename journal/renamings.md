@@ -1,7 +1,7 @@
 # A watch follows its names
 
 - **Decision:** when the assets, a site or a realm rename an entity, each watch gains the new name in the same commit. A change that a hold, mute, view or policy would miss is refused.
-- **Stands:** yes.
+- **Stands:** for watches, mutes and views. Holds and policies now [keep the links in doubt](holds-in-doubt.md).
 - **Evidence:** the miss was shown on real processes; the options were reasoned. The cost was measured once.
 - **Repeat it:** `bin/mvn test -pl server -am -Dtest=RenamingGuardTest -Dsurefire.failIfNoSpecifiedTests=false`
 

@@ -7,13 +7,23 @@ import java.util.regex.Pattern;
 /** What the text of a valid predicate shows without being compiled. */
 public final class PredicateText {
   private static final Pattern NOW = Pattern.compile("\\bnow\\b");
+  private static final Pattern NAME = Pattern.compile("\\b(src|dst)\\b");
 
   private PredicateText() {}
 
   /** False only if it surely does not use {@code now}. The word within a string is no use. */
   public static boolean usesNow(String cel) {
+    return mayUse(NOW, cel);
+  }
+
+  /** False only if it surely reads neither {@code src} nor {@code dst}. */
+  public static boolean readsNames(String cel) {
+    return mayUse(NAME, cel);
+  }
+
+  private static boolean mayUse(Pattern word, String cel) {
     String code = codeAtStart(cel);
-    return NOW.matcher(code + cel.substring(code.length())).find();
+    return word.matcher(code + cel.substring(code.length())).find();
   }
 
   /** Puts that time in the place of each word that is surely a use of {@code now}. */

@@ -94,7 +94,7 @@ class FollowedNamesIT {
   }
 
   @Test
-  void aCutIsRefusedUntilAHoldHasTheNameThatARequestGave() {
+  void aCutSparesTheNewLinksUntilAHoldHasTheNameThatARequestGave() {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
     run(cluster, "hold set db --where dst=='host:10.0.0.7'");
     Request logons =
@@ -104,8 +104,11 @@ class FollowedNamesIT {
             .with("site", "oslo");
     assertThat(cluster.client().send(logons).isSuccess()).isTrue();
 
-    assertThat(command(cluster, "cut --where true --yes").output())
-        .contains("No cut is accepted", "host:10.0.0.7 becomes host:oslo/10.0.0.7");
+    assertThat(run(cluster, "cut --where true --yes"))
+        .contains("The hold db also keeps", "the site oslo");
+    assertThat(run(cluster, "search account:")).contains("account:ann", "account:bob");
+    assertThat(command(cluster, "hold set db --where dst=='host:10.0.0.7'").output())
+        .contains("host:10.0.0.7 becomes host:oslo/10.0.0.7");
     run(cluster, "hold set db --where dst=='host:10.0.0.7'||dst=='host:oslo/10.0.0.7'");
     run(cluster, "cut --where true --yes");
 
@@ -121,15 +124,16 @@ class FollowedNamesIT {
     run(cluster, "backup --to " + dir.resolve("backup"));
     run(cluster, "token create later --role sensor --site rome");
     run(cluster, "token revoke zeek");
-    run(cluster, "hold set db --where dst=='host:10.0.0.7'||dst=='host:rome/10.0.0.7'");
     LocalCluster restored = clusters.start(ClusterSpec.ofNodes(1));
     run(restored, "restore --from " + dir.resolve("backup"));
 
     for (LocalCluster each : List.of(cluster, restored)) {
       run(each, "cut --where true --yes");
       assertThat(run(each, "search account:")).contains("account:ann");
-      assertThat(run(each, "hold list")).contains("until-holds-are-mended");
+      assertThat(run(each, "hold list")).contains("The hold db also keeps");
     }
+    assertThat(run(restored, "hold set db --where dst=='host:10.0.0.7'"))
+        .doesNotContain("also keeps");
   }
 
   private static Command command(LocalCluster cluster, String words) {

@@ -12,6 +12,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.Spellings;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.SharedRead;
@@ -84,7 +85,14 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
 
   @Override
   public CompletableFuture<?> noteSpellings(List<Spelling> used) {
-    return used.stream().anyMatch(Spellings.in(metadataCache.metadata())::wouldAdd)
+    ClusterMetadata metadata = metadataCache.metadata();
+    Spellings known = Spellings.in(metadata);
+    return known.unlisted(used).stream()
+            .anyMatch(
+                it ->
+                    known.wouldAdd(it)
+                        || (metadata.featureLevel() >= FeatureLevels.FOURTH
+                            && metadata.retention().trustsNamesFrom(it.sender())))
         ? controller.call(new NoteSpellings(used), TIMEOUT_MILLIS)
         : CompletableFuture.completedFuture(true);
   }

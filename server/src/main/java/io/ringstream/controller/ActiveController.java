@@ -14,6 +14,7 @@ import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
 import io.ringstream.controller.protocol.RestoreMessages.CurrentRestore;
+import io.ringstream.controller.rename.NameDoubts;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -298,6 +299,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void afterPendingRequests(NextControllerState pendingState) {
+    NameDoubts.reconcile(rounds.state().metadata(), pendingState, calendar.millis());
     watches.renamings().reconcile(pendingState);
     if (schedule.takeTurn(pendingState.metadata())) {
       reconcilers.reconcile(pendingState, rounds.state().metadata(), watches.switchGuard());

@@ -8,6 +8,7 @@ import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.NoteSpellings;
 import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
+import io.ringstream.controller.rename.NameDoubts;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
@@ -32,14 +33,16 @@ record IngestFileUpdater(Supplier<ActiveController> controller) {
   private CompletableFuture<MetadataVersion> note(NoteSpellings ask) {
     ActiveController active = controller.get();
     return active.versionAfter(
-        ActiveController.READER,
-        next -> {
-          Spellings known = Spellings.in(next.metadata());
-          Spellings all = known.with(ask.used(), active.watches().nowMillis());
-          if (!all.equals(known)) {
-            next.revise(all.storedIn(next.metadata()));
-          }
-        });
+        ActiveController.READER, next -> note(next, ask, active.watches().nowMillis()));
+  }
+
+  static void note(NextControllerState pendingState, NoteSpellings ask, long nowMillis) {
+    Spellings known = Spellings.in(pendingState.metadata());
+    Spellings all = known.with(ask.used(), nowMillis);
+    if (!all.equals(known)) {
+      pendingState.revise(all.storedIn(pendingState.metadata()));
+    }
+    NameDoubts.noteUnlisted(pendingState, all.unlisted(ask.used()), nowMillis);
   }
 
   private CompletableFuture<MetadataVersion> set(SetIngestFile ask) {

@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.ringstream.api.Job;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.job.TagChecks;
@@ -16,9 +14,7 @@ import io.ringstream.controller.protocol.TagMessages.KnownTagList;
 import io.ringstream.controller.protocol.TagMessages.ListKnownTags;
 import io.ringstream.controller.protocol.TagMessages.ReportTagCheck;
 import io.ringstream.controller.protocol.TagMessages.SetKnownTags;
-import io.ringstream.controller.rename.HoldGuard;
 import io.ringstream.controller.state.ControllerState;
-import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
@@ -26,7 +22,6 @@ import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that order, cancel, count and read jobs. */
@@ -60,30 +55,13 @@ final class JobRequests {
 
   private static CompletableFuture<Jobs> place(ActiveController active, SubmitJob request) {
     JobScheduler jobs = active.reconcilers().jobs;
-    HoldGuard holds = active.watches().renamings().holds();
-    boolean isCut = request.spec().kind() == Job.Kind.CUT;
-    Consumer<NextControllerState> change =
+    return active.decide(
+        request.author(),
         pendingState -> {
           active.timeGuard().requireTrustedTime(pendingState, request);
-          if (isCut && JobScheduler.isNew(pendingState.metadata(), request)) {
-            holds.requireNoneMisses(pendingState.metadata());
-          }
           jobs.place(pendingState, request);
-        };
-    CompletableFuture<?> prepared =
-        isCut ? holds.prepareCut(active.rounds().state().metadata()) : completedFuture(true);
-    return prepared.thenCompose(
-        _ ->
-            active.decide(
-                request.author(),
-                change,
-                state ->
-                    find(
-                        jobs,
-                        state,
-                        request.spec().kind(),
-                        request.spec().id(),
-                        request.earlier())));
+        },
+        state -> find(jobs, state, request.spec().kind(), request.spec().id(), request.earlier()));
   }
 
   /**

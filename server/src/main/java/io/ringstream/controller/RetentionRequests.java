@@ -39,7 +39,7 @@ final class RetentionRequests {
     HoldGuard guard = active.watches().renamings().holds();
     Consumer<NextControllerState> change =
         next -> {
-          guard.requireNewNames(next.metadata(), set);
+          guard.requireNewNames(next, set);
           HoldUpdater.set(next, set);
         };
     return guard
@@ -48,10 +48,15 @@ final class RetentionRequests {
   }
 
   private static CompletableFuture<Policies> setPolicy(ActiveController active, SetPolicy set) {
-    return policies(
-        active,
-        set.author(),
-        next -> TimeGuard.settingPolicy(next, set, () -> PolicyUpdater.set(next, set)));
+    HoldGuard guard = active.watches().renamings().holds();
+    Consumer<NextControllerState> change =
+        next -> {
+          guard.requireNewNames(next, set);
+          TimeGuard.settingPolicy(next, set, () -> PolicyUpdater.set(next, set));
+        };
+    return guard
+        .prepare(active.rounds().state().metadata(), set)
+        .thenCompose(_ -> policies(active, set.author(), change));
   }
 
   /** Removing an unknown policy is accepted, so that it overtakes a setting that is on its way. */

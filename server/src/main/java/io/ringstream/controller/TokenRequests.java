@@ -76,7 +76,6 @@ final class TokenRequests {
         .rounds()
         .pendingRequest(
             pendingState -> {
-              ClusterMetadata before = pendingState.metadata();
               Runnable revocation = () -> AccessTokenUpdater.revoke(pendingState, request);
               active
                   .fence()
@@ -84,8 +83,6 @@ final class TokenRequests {
                       pendingState,
                       request.author(),
                       () -> pendingState.audit().attribute(request.by(), revocation));
-              WatchCoordinator watches = active.watches();
-              watches.renamings().holds().keepProtecting(before, pendingState, watches.nowMillis());
             },
             state -> state.metadata().access().tokens());
   }

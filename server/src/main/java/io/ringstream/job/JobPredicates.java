@@ -67,6 +67,7 @@ final class JobPredicates {
     protections.holds().values().stream()
         .flatMap(hold -> Stream.ofNullable(hold.alsoKeeps()))
         .forEach(formula -> parts.add(() -> completedFuture(formula)));
+    protections.inDoubt().forEach(formula -> parts.add(() -> completedFuture(formula)));
     Collection<String> holds = StoredHold.predicates(protections.holds()).values();
     Stream.concat(holds.stream(), Stream.ofNullable(spared))
         .forEach(keep -> parts.add(() -> orEveryLink(compileNow(keep, nowMillis))));

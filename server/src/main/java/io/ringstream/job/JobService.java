@@ -150,7 +150,7 @@ public final class JobService implements ClusterApi.Jobs {
   private CompletableFuture<Job> submitCounted(JobSpec spec, String cursor, Author author) {
     return controller
         .call(new ListHolds(), TIMEOUT_MILLIS)
-        .thenApply(list -> new Protections(list.holds(), knownProtections().jumps()))
+        .thenApply(list -> Protections.of(list.holds(), metadataCache.metadata()))
         .thenCompose(
             protections ->
                 counter.countedUnder(protections, spec.predicate(), cursor)
@@ -444,15 +444,19 @@ public final class JobService implements ClusterApi.Jobs {
         .thenApply(reply -> JobDescriptions.describe(reply.jobs().getFirst(), reply));
   }
 
-  private static Holds describe(HoldList list, List<String> cancelled) {
+  private Holds describe(HoldList list, List<String> cancelled) {
     var holds = new TreeMap<String, Holds.Hold>();
-    list.holds()
+    Protections.of(list.holds(), metadataCache.metadata())
+        .holds()
         .forEach(
             (id, hold) ->
                 holds.put(
                     id,
                     new Holds.Hold(
-                        hold.keep(), hold.by(), Instant.ofEpochMilli(hold.sinceMillis()))));
+                        hold.keep(),
+                        hold.by(),
+                        Instant.ofEpochMilli(hold.sinceMillis()),
+                        hold.doubt() == null ? null : hold.doubt().warningForHold(id))));
     return new Holds(holds, cancelled);
   }
 }

@@ -46,8 +46,15 @@ public record Spellings(List<Use> uses) {
   }
 
   public boolean wouldAdd(Spelling spelling) {
-    return uses.stream().noneMatch(use -> use.spelling().equals(spelling))
-        && hasRoomFor(spelling.sender());
+    return lacks(spelling) && hasRoomFor(spelling.sender());
+  }
+
+  public List<Spelling> unlisted(List<Spelling> used) {
+    return used.stream().filter(this::lacks).toList();
+  }
+
+  private boolean lacks(Spelling spelling) {
+    return uses.stream().noneMatch(use -> use.spelling().equals(spelling));
   }
 
   public List<String> sendersWithoutRoom() {

@@ -2,7 +2,11 @@ package io.ringstream.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.Policy;
+import io.ringstream.api.PredicateText;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A policy, and who set it when.
@@ -11,6 +15,7 @@ import java.util.List;
  * @param trimsBySender false if a release before 0.3 stored it, which only a node that goes back to
  *     0.3 reads
  * @param paused it came from a backup, and nobody has set it since
+ * @param doubt links that a schedule spares, because names may have changed since it was set
  */
 public record StoredPolicy(
     Policy policy,
@@ -18,7 +23,8 @@ public record StoredPolicy(
     long sinceMillis,
     @JsonProperty("ordersBefore") int jobsBefore,
     boolean trimsBySender,
-    boolean paused) {
+    boolean paused,
+    @Since(FeatureLevels.FOURTH) @Nullable NameDoubt doubt) {
   /** Each try of aging reads all links, so it gives up if its cuts keep failing. */
   private static final int MAX_FAILURES = 4;
 
@@ -27,6 +33,31 @@ public record StoredPolicy(
 
   public StoredPolicy(Policy policy, String by, long sinceMillis, int jobsBefore) {
     this(policy, by, sinceMillis, jobsBefore, true, false);
+  }
+
+  public StoredPolicy(
+      Policy policy,
+      String by,
+      long sinceMillis,
+      int jobsBefore,
+      boolean trimsBySender,
+      boolean paused) {
+    this(policy, by, sinceMillis, jobsBefore, trimsBySender, paused, null);
+  }
+
+  public StoredPolicy with(@Nullable NameDoubt next) {
+    return new StoredPolicy(policy, by, sinceMillis, jobsBefore, trimsBySender, paused, next);
+  }
+
+  /** With the doubt that it has at that feature level, whether or not that is stored. */
+  public StoredPolicy atLevel(int featureLevel) {
+    return policy instanceof Policy.Schedule schedule
+        ? with(NameDoubt.atLevel(featureLevel, doubt, schedule.drop(), sinceMillis))
+        : this;
+  }
+
+  public boolean readsNames() {
+    return policy instanceof Policy.Schedule schedule && PredicateText.readsNames(schedule.drop());
   }
 
   /** The author that is recorded for the cuts of that policy. */

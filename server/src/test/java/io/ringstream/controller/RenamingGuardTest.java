@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Job;
-import io.ringstream.api.Policy;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
@@ -19,12 +18,12 @@ import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RealmTable;
 import io.ringstream.metadata.Spellings;
 import io.ringstream.metadata.StoredHold;
-import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.service.Author;
 import io.ringstream.service.Spelling;
 import io.ringstream.watch.GroupRule;
 import io.ringstream.watch.PackedNameList;
@@ -202,8 +201,8 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
           realm;  true;  src.endsWith('@corp.example')
           realm;  false; src.startsWith('account:ann@')
           """)
-  void renamingIsRefusedIfAHoldWouldMissTheNewName(String what, boolean isRefused, String keep) {
-    change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
+  void renamingIsRefusedIfAMuteWouldMissTheNewName(String what, boolean isRefused, String where) {
+    mute("m", where);
     UnaryOperator<ClusterMetadata> renaming =
         switch (what) {
           case "assets" -> assets(DB1);
@@ -213,7 +212,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     ClusterMetadata before = rounds.state().metadata();
 
     if (isRefused) {
-      assertThatThrownBy(() -> rename(renaming)).hasMessageContaining("the hold h (");
+      assertThatThrownBy(() -> rename(renaming)).hasMessageContaining("the mute m (");
       assertThat(rounds.state().metadata()).isSameAs(before);
     } else {
       rename(renaming);
@@ -221,17 +220,16 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  void policiesViewsAndMutesCountAndASecondMuteMayHaveTheNewName() {
+  void viewsAndMutesCountAndASecondMuteMayHaveTheNewName() {
     String text = "kind == 'dns' && 'host:10.0.0.7' in [src, dst]";
     var selection = new ViewSelection(PredicateCompiler.compile(text, Instant.EPOCH), 0);
     var view = new StoredView(text, null, "ann", 0, selection, 1, 0, 0, null, null, "ann", false);
-    var policy = new StoredPolicy(new Policy.Schedule(text, 60), "root", 0, 0);
-    change(it -> it.withPolicies(Map.of("p", policy)).withView("v", view, Forest.NONE));
+    change(it -> it.withView("v", view, Forest.NONE));
     mute("m", text);
 
     assertThatThrownBy(() -> rename(assets(DB1)))
-        .hasMessageContainingAll("the policy p (", "the view v (", "the mute m (");
-    change(it -> it.withPolicies(Map.of()).withoutView("v"));
+        .hasMessageContainingAll("the view v (", "the mute m (");
+    change(it -> it.withoutView("v"));
     mute("m2", text.replace("10.0.0.7", "db1.corp.example"));
     rename(assets(DB1));
   }
@@ -242,7 +240,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     var hold = new StoredHold("src == 'host:10.0.0.7'", 1, "root", 0, List.of());
     change(it -> it.withHolds(Map.of("h", hold)));
 
-    assertThat(watches.warnings())
+    assertThat(checkedWarnings())
         .anyMatch(it -> it.contains("the hold h (host:10.0.0.7 becomes host:db1.corp.example)"));
   }
 
@@ -306,14 +304,14 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
           false; src == 'account:bob' || src.startsWith('account:') || dst.endsWith('.7')
           false; src.startsWith('host:10.') || dst.endsWith('.example') || src.endsWith('x')
           """)
-  void finalizeListsAHoldThatWouldMissACompletedName(boolean isListed, String keep) {
+  void finalizeListsAMuteThatWouldMissACompletedName(boolean isListed, String keep) {
     change(it -> it.withFeatureLevel(FeatureLevels.SECOND));
-    change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
+    mute("m", keep);
 
     List<String> missing =
         MissingFacts.in(new NextControllerState(rounds.state()), new Renamings());
 
-    assertThat(missing).filteredOn(it -> it.contains("the hold h (")).hasSize(isListed ? 1 : 0);
+    assertThat(missing).filteredOn(it -> it.contains("the mute m (")).hasSize(isListed ? 1 : 0);
   }
 
   @ParameterizedTest
@@ -337,7 +335,8 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
             watches
                 .renamings()
                 .holds()
-                .requireNewNames(rounds.state().metadata(), new SetHold("h", keep, 1, ANALYST, 0));
+                .requireNewNames(
+                    new NextControllerState(rounds.state()), new SetHold("h", keep, 1, ANALYST, 0));
 
     if (isRefused) {
       assertThatThrownBy(check::run).hasMessageContainingAll(" becomes ", "Write both names");
@@ -350,7 +349,11 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   void holdThatCannotBeFollowedIsRefusedOnceNamesAreReplaced() {
     var hold = new SetHold("h", "(src + dst).contains('10.0.0.7')", 1, ANALYST, 0);
     Runnable check =
-        () -> watches.renamings().holds().requireNewNames(rounds.state().metadata(), hold);
+        () ->
+            watches
+                .renamings()
+                .holds()
+                .requireNewNames(new NextControllerState(rounds.state()), hold);
     check.run();
 
     rename(assets(DB1));
@@ -368,13 +371,13 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
         "src in tags",
         "'host:10.0.0.7 host:10.0.0.8'.contains(src)"
       })
-  void renamingIsRefusedWhileAHoldTestsNamesInAWayThatCannotBeFollowed(String keep) {
-    change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
-    assertThatThrownBy(() -> rename(assets(DB1))).hasMessageContaining("as these do: h.");
-
-    var plain = new StoredHold("src == dst || size(sensor) > 3", 1, "root", 0, List.of());
-    change(it -> it.withHolds(Map.of("h", plain)));
+  void holdThatTestsNamesInAWayThatCannotBeFollowedIsNotConfirmedAfterARenaming(String keep) {
+    hold(keep);
     rename(assets(DB1));
+    assertThatThrownBy(this::confirmHold).hasMessageContaining("as these do: h.");
+
+    hold("src == dst || size(sensor) > 3");
+    confirmHold();
   }
 
   @Test
@@ -422,21 +425,25 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     "TITLE, ADDRESS, 10.0.0.7, host:10.0.0.7",
     "TITLE, ACCOUNT, ann, account:ann"
   })
-  void noCutIsAcceptedWhileAHoldMissesTheNameThatARequestGave(
+  void holdIsNotConfirmedWhileItMissesTheNameThatARequestGave(
       Spelling.Kind kind, String value, String name, String next) {
     hold("src == '%s'".formatted(name));
-    requireCutAccepted();
+    confirmHold();
 
     use(new Spelling("other", kind, value), 1);
-    assertThatThrownBy(this::requireCutAccepted)
+    assertThatThrownBy(this::confirmHold)
         .hasMessageContaining("the hold h (%s becomes %s)", name, next);
     var edit = new SetHold("h", "src in ['%s', 'host:x']".formatted(name), 1, ANALYST, 2);
     assertThatThrownBy(
-            () -> watches.renamings().holds().requireNewNames(rounds.state().metadata(), edit))
+            () ->
+                watches
+                    .renamings()
+                    .holds()
+                    .requireNewNames(new NextControllerState(rounds.state()), edit))
         .hasMessageContaining(next);
 
     hold("src in ['%s', '%s']".formatted(name, next));
-    requireCutAccepted();
+    confirmHold();
   }
 
   @ParameterizedTest
@@ -447,31 +454,27 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
         "size(src) == 24",
         "(src + dst).contains('ann@corp.example')"
       })
-  void noCutIsAcceptedWhileAHoldMayMissTheShortNameOfARealmsFirstLogon(String keep) {
+  void holdIsNotConfirmedWhileItMayMissTheShortNameOfARealmsFirstLogon(String keep) {
     hold(keep);
-    requireCutAccepted();
+    confirmHold();
 
     change(it -> it.withRealms(table(it).reserve(1, List.of("corp.example")).realms()));
 
-    assertThatThrownBy(this::requireCutAccepted).hasMessageContaining("No cut is accepted");
-    watches.warnings();
-    await(watches.renamings().holds().prepareCut(rounds.state().metadata()));
-    assertThat(watches.warnings()).anyMatch(it -> it.contains("No cut is accepted"));
-    assertThatThrownBy(() -> rename(it -> it.withRealms(table(it).remove("corp.example").realms())))
-        .hasMessageContaining("Nothing was changed");
+    assertThatThrownBy(this::confirmHold).hasMessageContaining("Nothing was changed");
+    assertThat(checkedWarnings()).anyMatch(it -> it.contains("hold the tag"));
   }
 
   @Test
   void holdThatWasMendedForOneSiteStillAnswersForTheNext() {
     use(new Spelling("other", Spelling.Kind.SITE, "oslo"), 1);
     hold("src in ['host:10.0.0.7', 'host:oslo/10.0.0.7']");
-    requireCutAccepted();
+    confirmHold();
 
     use(new Spelling("other", Spelling.Kind.SITE, "rome"), 2);
 
-    assertThatThrownBy(this::requireCutAccepted).hasMessageContaining("host:rome/10.0.0.7");
+    assertThatThrownBy(this::confirmHold).hasMessageContaining("host:rome/10.0.0.7");
     hold("src == 'host:10.0.0.7' || src.endsWith('/10.0.0.7')");
-    requireCutAccepted();
+    confirmHold();
   }
 
   @Test
@@ -489,8 +492,16 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
   }
 
-  private void requireCutAccepted() {
-    watches.renamings().holds().requireNoneMisses(rounds.state().metadata());
+  private void confirmHold() {
+    String keep = rounds.state().metadata().retention().holds().get("h").keep();
+    var request = new SetHold("h", keep, 1, Author.cluster("root"), 2);
+    watches.renamings().holds().requireNewNames(new NextControllerState(rounds.state()), request);
+  }
+
+  private List<String> checkedWarnings() {
+    watches.warnings();
+    loop.runFor(10);
+    return watches.warnings();
   }
 
   private void use(Spelling spelling, long millis) {

@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Token;
+import io.ringstream.controller.rename.NameDoubts;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.HeadReportTracker;
@@ -40,13 +41,14 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   final CommitBatcher rounds = new CommitBatcher(log, machine, loop, 0, this);
   final HeadReportTracker rings = new HeadReportTracker(loop::nowMillis);
   long doubtfulMillis;
+  long calendarAheadMillis;
   final Set<Long> lostGenerations = new HashSet<>();
   final WatchCoordinator watches =
       new WatchCoordinator(
           rounds,
           new ChangeFence(log, loop.nowMillis()),
           loop,
-          () -> Instant.ofEpochMilli(loop.nowMillis()),
+          () -> Instant.ofEpochMilli(nowMillis()),
           () -> doubtfulMillis,
           new WatchEnvironment(this, this, null, null, new Random(1), new Renamings(), null, loop),
           Long.MAX_VALUE,
@@ -56,6 +58,10 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   void createTokens() {
     decide(state -> AccessTokenUpdater.set(state, token(ADMIN, Token.Role.ADMIN)));
     decide(state -> AccessTokenUpdater.set(state, token(ANALYST, Token.Role.ANALYST)));
+  }
+
+  long nowMillis() {
+    return loop.nowMillis() + calendarAheadMillis;
   }
 
   void decide(Consumer<NextControllerState> decision) {
@@ -124,6 +130,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
 
   @Override
   public void afterPendingRequests(NextControllerState pendingState) {
+    NameDoubts.reconcile(rounds.state().metadata(), pendingState, nowMillis());
     watches.renamings().reconcile(pendingState);
   }
 

@@ -60,6 +60,9 @@ public final class CutCommand extends JobCommand {
       }
       boolean isLimitGiven = maxDropped != null || earlier.isPresent();
       DryRun dryRun = count(cluster, dryRunOnly || !isLimitGiven);
+      if (dryRun.held() > 0) {
+        cluster.holds().warnings().forEach(terminal::note);
+      }
       if (dryRunOnly) {
         remote.show(dryRun, out -> out.print(describe(dryRun)));
         return Exit.OK;

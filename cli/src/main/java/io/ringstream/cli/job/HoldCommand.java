@@ -89,7 +89,8 @@ public final class HoldCommand implements Callable<Integer> {
   @Command(
       description = {
         "Set or change a hold on the links that meet any of the options.",
-        "This cancels every cut that has not yet taken effect."
+        "This cancels every cut that has not yet taken effect.",
+        "Setting a hold as it stands confirms it after names have changed."
       })
   void set(@Parameters(paramLabel = "ID") String id, @Mixin Keep keep, @Mixin NewTags newTags)
       throws IOException {
@@ -142,5 +143,6 @@ public final class HoldCommand implements Callable<Integer> {
             (id, hold) ->
                 rows.add(List.of(id, Formatting.time(hold.setAt()), hold.setBy(), hold.keep())));
     terminal.table(rows);
+    holds.warnings().forEach(terminal::note);
   }
 }

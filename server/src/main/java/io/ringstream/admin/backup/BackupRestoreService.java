@@ -15,7 +15,6 @@ import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
-import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.job.JobService;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
@@ -48,7 +47,6 @@ public record BackupRestoreService(
     ControllerClient controller,
     ClusterApi.Links links,
     JobService jobs,
-    HoldCheck holds,
     InstantSource calendar)
     implements ClusterApi.Backups {
   private static final long TIMEOUT_MILLIS = 3_000;
@@ -133,8 +131,7 @@ public record BackupRestoreService(
         LongStream.of(present.positions()).boxed().toList(),
         mutes,
         new TreeMap<>(
-            Maps.transformValues(
-                holds.forBackup(metadata, calendar.millis()), BackupRestoreService::predicateOf)),
+            Maps.transformValues(metadata.retention().holds(), BackupRestoreService::predicateOf)),
         unfinishedTaggings(metadata, present.watermark()),
         Maps.transformValues(metadata.naming().realms(), stored -> stored.realm().name()),
         Maps.transformValues(

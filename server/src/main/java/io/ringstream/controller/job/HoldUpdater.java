@@ -23,12 +23,17 @@ public final class HoldUpdater {
 
   /**
    * A cut that is under way was submitted without this hold, so the same round cancels it, unless
-   * it is the upgrade's rebuild. A hold that is set again as it stands changes nothing.
+   * it is the upgrade's rebuild. A hold that is set again as it stands only ends its doubt.
    */
   public static void set(NextControllerState pendingState, SetHold request) {
     ClusterMetadata metadata = pendingState.metadata();
     StoredHold known = metadata.retention().holds().get(request.id());
     if (known != null && known.keep().equals(request.keep())) {
+      if (confirms(pendingState, request)) {
+        var holds = new TreeMap<>(metadata.retention().holds());
+        holds.put(request.id(), known.confirmed(request.by(), request.atMillis()));
+        pendingState.revise(metadata.withHolds(holds));
+      }
       return;
     } else if (known != null) {
       requireRevision(request.id(), request.author());
@@ -49,6 +54,15 @@ public final class HoldUpdater {
     // one.
     pendingState.reviseUrgently(metadata.withHolds(holds));
     cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled(request.id())));
+  }
+
+  /** Whether the request ends the doubt of the hold that it sets. */
+  public static boolean confirms(NextControllerState pendingState, SetHold request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredHold known = metadata.retention().holds().get(request.id());
+    return known != null
+        && known.atLevel(metadata.featureLevel()).doubt() != null
+        && DoubtfulLinks.areConfirmedBy(request.author(), pendingState);
   }
 
   public static void lift(NextControllerState pendingState, LiftHold request) {

@@ -151,7 +151,8 @@ public final class JobScheduler {
       }
       enqueueWithinQuota(
           pendingState,
-          TaggingFailures.withFirstTry(pendingState.metadata(), spec),
+          TaggingFailures.withFirstTry(
+              pendingState.metadata(), DoubtfulLinks.sparedBy(request, pendingState.metadata())),
           request.author());
       TaggingFailures.dismissIfOrderedAgain(pendingState, spec, request.author());
     } else if (known.kind() == Job.Kind.UNMUTE && !known.hasEnded()) {

@@ -23,25 +23,37 @@ public final class PolicyUpdater {
 
   private PolicyUpdater() {}
 
-  /** A policy that is set again as it stands keeps its time, its cut and its count of failures. */
+  /**
+   * A policy that is set again as it stands keeps its time, its cut and its count of failures,
+   * unless that ends a doubt.
+   */
   public static void set(NextControllerState pendingState, SetPolicy request) {
     var policies = new TreeMap<>(pendingState.metadata().retention().policies());
-    StoredPolicy known =
-        policies.put(
-            request.id(),
-            new StoredPolicy(
-                request.policy(),
-                request.by(),
-                request.atMillis(),
-                pendingState.metadata().jobs().placed()));
+    policies.put(
+        request.id(),
+        new StoredPolicy(
+            request.policy(),
+            request.by(),
+            request.atMillis(),
+            pendingState.metadata().jobs().placed()));
     if (policies.size() > MAX_POLICIES) {
       throw new Refusal(
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
     }
-    if (known == null || known.mustBeSetAgain() || !known.policy().equals(request.policy())) {
+    if (takesEffect(pendingState, request)) {
       pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
       cancelCuts(pendingState, request.id());
     }
+  }
+
+  public static boolean takesEffect(NextControllerState pendingState, SetPolicy request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredPolicy known = metadata.retention().policies().get(request.id());
+    return known == null
+        || known.mustBeSetAgain()
+        || !known.policy().equals(request.policy())
+        || (known.atLevel(metadata.featureLevel()).doubt() != null
+            && DoubtfulLinks.areConfirmedBy(request.author(), pendingState));
   }
 
   /** Adds a backup's policies, as far as their ids are free and there is room. */

@@ -2,62 +2,32 @@ package io.ringstream.controller.rename;
 
 import static io.ringstream.controller.rename.RenamingGuard.listed;
 
-import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Renaming;
-import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.codec.FeatureLevels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
-/** Finds the holds that miss a name which links get. Any thread may call. */
-public final class HoldCheck {
-  static final String UNTRACEABLE =
+/**
+ * Finds the holds and schedules that are known to miss a name which links get. It can overlook one,
+ * so it only advises whoever sets them: {@link NameDoubts} keeps the links. Any thread may call.
+ */
+final class HoldCheck {
+  private static final String UNTRACEABLE =
       "nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields";
-  static final String UNTRACEABLE_REMEDY =
+  private static final String UNTRACEABLE_REMEDY =
       "Set it again so that it compares names only with fixed texts, or tag its links and hold the tag";
 
   private static final String REMEDY =
       "Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), an address at any site as e.endsWith('/10.0.0.7'), and account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag.";
 
-  private static final String STAND_IN = "until-holds-are-mended";
-  private static final String KEEP_ALL =
-      "true // Another hold missed a name that a sender gave. Mend that one, and then lift this.";
-
   private final Renaming.Source source;
   private final MissedNames missed = new MissedNames();
 
-  public HoldCheck(Renaming.Source source) {
+  HoldCheck(Renaming.Source source) {
     this.source = source;
-  }
-
-  /** A restored cluster may not know the senders whose names a hold misses. */
-  public Map<String, StoredHold> forBackup(ClusterMetadata metadata, long nowMillis) {
-    return problem(metadata).isPresent()
-        ? withStandIn(metadata, nowMillis)
-        : metadata.retention().holds();
-  }
-
-  /** The holds, and one that keeps every link where the settings no longer show the miss. */
-  static Map<String, StoredHold> withStandIn(ClusterMetadata metadata, long nowMillis) {
-    var holds = new TreeMap<>(metadata.retention().holds());
-    holds.put(
-        STAND_IN,
-        new StoredHold(
-            KEEP_ALL, KEEP_ALL.length(), AuditEntryBuilder.CLUSTER, nowMillis, List.of()));
-    return holds;
-  }
-
-  boolean renameAlike(ClusterMetadata one, ClusterMetadata other) {
-    return source.inForce(one).equals(source.inForce(other));
-  }
-
-  Optional<String> problem(ClusterMetadata metadata) {
-    return problem(metadata, StandingPredicate.holdsIn(metadata));
   }
 
   Optional<String> problem(ClusterMetadata metadata, List<StandingPredicate> holds) {
@@ -69,7 +39,9 @@ public final class HoldCheck {
     var untraceable = new ArrayList<String>();
     var byRenaming = new LinkedHashMap<Renaming, List<StandingPredicate>>();
     for (StandingPredicate hold : holds) {
-      if (!hold.isTraceable() && !source.forHolds(uncompleted, hold.setMillis()).isEmpty()) {
+      if (hold.isHold()
+          && !hold.isTraceable()
+          && !source.forHolds(uncompleted, hold.setMillis()).isEmpty()) {
         untraceable.add(hold.id());
       }
       byRenaming

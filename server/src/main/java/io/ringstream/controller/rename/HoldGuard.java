@@ -1,27 +1,32 @@
 package io.ringstream.controller.rename;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
+import io.ringstream.controller.job.HoldUpdater;
+import io.ringstream.controller.job.PolicyUpdater;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Retention;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Refuses a hold that would miss the names which links get, and every cut while a hold does. A
- * logon or a request can rename entities without anybody's leave, but it does so in the metadata
- * before its links are saved. So the check of a cut sees every renaming within that cut's scope.
+ * Refuses a hold, or a schedule that spares names, if it is known to miss the names which links
+ * get. It also tells the status which of them are in doubt.
  */
 public final class HoldGuard {
-  private static final String NO_CUT = "No cut is accepted until the holds are mended. ";
-
   private final HoldCheck check;
   private final Function<Runnable, CompletableFuture<?>> inBackground;
   private List<Object> warnedAbout = List.of();
@@ -37,59 +42,65 @@ public final class HoldGuard {
     return prepare(metadata, toCheck(metadata, hold));
   }
 
-  /** Does the slow part of {@link #requireNoneMisses} on another loop. */
-  public CompletableFuture<?> prepareCut(ClusterMetadata metadata) {
-    return prepare(metadata, StandingPredicate.holdsIn(metadata));
+  /** The same for a policy. */
+  public CompletableFuture<?> prepare(ClusterMetadata metadata, SetPolicy policy) {
+    return prepare(metadata, toCheck(metadata, policy));
   }
 
-  private CompletableFuture<?> prepare(ClusterMetadata metadata, List<StandingPredicate> holds) {
-    return holds.isEmpty()
+  private CompletableFuture<?> prepare(ClusterMetadata metadata, List<StandingPredicate> some) {
+    return some.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : inBackground.apply(() -> check.problem(metadata, holds));
+        : inBackground.apply(() -> check.problem(metadata, some));
   }
 
-  public void requireNewNames(ClusterMetadata metadata, SetHold hold) {
-    refuse("Nothing was changed. ", check.problem(metadata, toCheck(metadata, hold)));
-  }
-
-  public void requireNoneMisses(ClusterMetadata metadata) {
-    requireNoneMisses(metadata, NO_CUT);
-  }
-
-  void requireNoneMisses(ClusterMetadata metadata, String outcome) {
-    refuse(outcome, check.problem(metadata));
-  }
-
-  /** What the last check found. It starts another if the holds or the names may have changed. */
-  Optional<String> warning(ClusterMetadata metadata) {
-    List<Object> inputs =
-        List.of(
-            metadata.retention().holds(),
-            metadata.naming(),
-            metadata.access().tokens(),
-            metadata.featureLevel());
-    if (metadata.retention().holds().isEmpty()) {
-      return Optional.empty();
-    } else if (!inputs.equals(warnedAbout)) {
-      warnedAbout = inputs;
-      var _ = inBackground.apply(() -> lastProblem = check.problem(metadata));
-    }
-    return lastProblem.map(problem -> NO_CUT + problem);
-  }
-
-  /** Call it after a revocation, which cannot be refused, and takes a token's site with it. */
-  public void keepProtecting(
-      ClusterMetadata before, NextControllerState pendingState, long nowMillis) {
-    ClusterMetadata after = pendingState.metadata();
-    if (!check.renameAlike(before, after) && check.problem(before).isPresent()) {
-      pendingState.reviseUrgently(after.withHolds(HoldCheck.withStandIn(after, nowMillis)));
+  public void requireNewNames(NextControllerState pendingState, SetHold hold) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredHold known = metadata.retention().holds().get(hold.id());
+    boolean isUnchanged = known != null && known.keep().equals(hold.keep());
+    if (!isUnchanged || HoldUpdater.confirms(pendingState, hold)) {
+      require(metadata, toCheck(metadata, hold));
     }
   }
 
-  private static void refuse(String outcome, Optional<String> problem) {
+  public void requireNewNames(NextControllerState pendingState, SetPolicy policy) {
+    if (PolicyUpdater.takesEffect(pendingState, policy)) {
+      require(pendingState.metadata(), toCheck(pendingState.metadata(), policy));
+    }
+  }
+
+  private void require(ClusterMetadata metadata, List<StandingPredicate> some) {
+    Optional<String> problem = check.problem(metadata, some);
     if (problem.isPresent()) {
-      throw new Refusal(Code.CONFLICT, outcome + problem.get());
+      throw new Refusal(Code.CONFLICT, "Nothing was changed. " + problem.get());
     }
+  }
+
+  /** A sentence for each doubt, and what the last check found. It starts another if it must. */
+  List<String> warnings(ClusterMetadata metadata) {
+    Retention kept = metadata.retention().atLevel(metadata.featureLevel());
+    var warnings = new ArrayList<String>();
+    kept.holds()
+        .forEach(
+            (id, hold) ->
+                Optional.ofNullable(hold.doubt())
+                    .ifPresent(doubt -> warnings.add(doubt.warningForHold(id))));
+    kept.policies()
+        .forEach(
+            (id, policy) ->
+                Optional.ofNullable(policy.doubt())
+                    .ifPresent(doubt -> warnings.add(doubt.warningForPolicy(id))));
+    List<StandingPredicate> all = StandingPredicate.keepingLinksIn(metadata);
+    List<Object> inputs =
+        List.of(all, metadata.naming(), metadata.access().tokens(), metadata.featureLevel());
+    if (!all.isEmpty()) {
+      if (!inputs.equals(warnedAbout)) {
+        warnedAbout = inputs;
+        lastProblem = Optional.empty();
+        var _ = inBackground.apply(() -> lastProblem = check.problem(metadata, all));
+      }
+      lastProblem.ifPresent(warnings::add);
+    }
+    return warnings;
   }
 
   /** A changed hold answers for all renamings since it was last checked. */
@@ -98,9 +109,17 @@ public final class HoldGuard {
     var predicate =
         StandingPredicate.ofHold(
             hold.id(), hold.keep(), known == null ? hold.atMillis() : known.sinceMillis());
-    boolean isUnchanged = known != null && known.keep().equals(hold.keep());
-    return predicate.readsNames() && !isUnchanged && !isRestored(metadata, hold)
-        ? List.of(predicate)
+    return predicate.readsNames() && !isRestored(metadata, hold) ? List.of(predicate) : List.of();
+  }
+
+  /** A schedule that only names what it drops loses nothing by a miss. */
+  private static List<StandingPredicate> toCheck(ClusterMetadata metadata, SetPolicy set) {
+    StoredPolicy known = metadata.retention().policies().get(set.id());
+    long setMillis = known == null ? set.atMillis() : known.sinceMillis();
+    return set.policy() instanceof Policy.Schedule schedule
+        ? Stream.of(StandingPredicate.ofPolicy(set.id(), schedule.drop(), setMillis))
+            .filter(it -> it.readsNames() && it.sparesNames())
+            .toList()
         : List.of();
   }
 

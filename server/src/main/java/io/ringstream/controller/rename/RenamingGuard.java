@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each watch the new names of its entities, in the round that renames them. It refuses a
- * renaming that a watch cannot follow, or that a standing predicate would miss.
+ * renaming that a watch cannot follow, or that a mute or a view would miss.
  */
 public final class RenamingGuard {
   /** What fits a log entry beside the list of assets and the round's jobs. */
@@ -53,7 +52,6 @@ public final class RenamingGuard {
   private final EventLoop loop;
   private final EventLoop background;
   private final MissedNames missed = new MissedNames();
-  private final HoldCheck holdCheck;
   private final HoldGuard holds;
   private final long firstCheckMillis;
 
@@ -82,8 +80,7 @@ public final class RenamingGuard {
     this.fits = fits;
     this.loop = loop;
     this.background = background;
-    this.holdCheck = new HoldCheck(source);
-    this.holds = new HoldGuard(holdCheck, this::inBackground);
+    this.holds = new HoldGuard(new HoldCheck(source), this::inBackground);
     this.firstCheckMillis = loop.nowMillis() + FIRST_CHECK_MILLIS;
     this.seen = metadata;
     this.watchRevision = watches.revision();
@@ -101,26 +98,15 @@ public final class RenamingGuard {
   public static List<String> missedAfterFinalize(Renaming.Source source, ClusterMetadata metadata) {
     Renaming renaming = source.between(metadata, metadata.withFeatureLevel(FeatureLevels.THIRD));
     List<String> misses =
-        StandingPredicate.misses(StandingPredicate.in(metadata), renaming, renaming::examples);
+        StandingPredicate.misses(
+            StandingPredicate.shapingGroupsIn(metadata), renaming, renaming::examples);
     var sentences = new ArrayList<String>();
     if (!misses.isEmpty()) {
       sentences.add(
           "Local accounts will get their machines as realms, and addresses in tables may get a prefix. These would miss the new names: %s. %s."
               .formatted(listed(misses), REMEDY));
     }
-    if (!renaming.isEmpty()) {
-      untraceableHolds(metadata).ifPresent(sentences::add);
-    }
     return sentences;
-  }
-
-  private static Optional<String> untraceableHolds(ClusterMetadata metadata) {
-    List<String> ids = StandingPredicate.untraceableHolds(metadata);
-    return ids.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "New links would get other names, and %s, as these do: %s. %s."
-                .formatted(HoldCheck.UNTRACEABLE, listed(ids), HoldCheck.UNTRACEABLE_REMEDY));
   }
 
   /**
@@ -138,14 +124,13 @@ public final class RenamingGuard {
       return CompletableFuture.completedFuture(true);
     }
     Renaming renaming = source.between(state.metadata(), next);
-    List<StandingPredicate> predicates = StandingPredicate.in(state.metadata());
+    List<StandingPredicate> predicates = StandingPredicate.shapingGroupsIn(state.metadata());
     if (renaming.isEmpty() || (predicates.isEmpty() && state.watches().watches().isEmpty())) {
       return CompletableFuture.completedFuture(true);
     }
     return inBackground(
         () -> {
           missed.by(predicates, renaming);
-          holdCheck.problem(state.metadata());
           for (StoredWatch watch : state.watches().watches().values()) {
             missed.by(watch.lists(), renaming);
             missed.by(watch.lists(), source.since(next, watch.setAtMillis()));
@@ -180,19 +165,13 @@ public final class RenamingGuard {
     }
     Renaming renaming = source.between(metadata, next);
     StoredRestore restore = metadata.restore();
-    // A restore brings the holds before the assets, and both are as they were in the backup.
+    // A restore brings the mutes and the assets, and both are as they were in the backup.
     if (renaming.isEmpty()
         || (restore != null && restore.progress().step() == Restore.Step.PREPARING)) {
       change.run();
       return;
     }
-    Optional<String> untraceable = untraceableHolds(metadata);
-    if (untraceable.isPresent()) {
-      throw new Refusal(Code.CONFLICT, "Nothing was changed. " + untraceable.get());
-    }
-    // Undoing a renaming would hide that a hold misses the links which were saved under it.
-    holds.requireNoneMisses(metadata, "Nothing was changed. Mend the holds first. ");
-    var missing = new ArrayList<>(missed.by(StandingPredicate.in(metadata), renaming));
+    var missing = new ArrayList<>(missed.by(StandingPredicate.shapingGroupsIn(metadata), renaming));
     var records = new ArrayList<WatchLogRecord.Followed>();
     WatchState state = pendingState.watches();
     int bytes = 0;
@@ -267,14 +246,14 @@ public final class RenamingGuard {
           "New links have names that these miss: %s. Add those names. A watch gets them by itself if it has room, and no upgrade is under way."
               .formatted(listed(List.copyOf(deaf.values()))));
     }
-    holds.warning(metadata).ifPresent(warnings::add);
+    warnings.addAll(holds.warnings(metadata));
     List<String> senders = Spellings.in(metadata).sendersWithoutRoom();
     if (!senders.isEmpty()) {
       warnings.add(
           "Watches follow no further sites and realms in the requests of %s, which have stated too many. State them on tokens."
               .formatted(listed(senders)));
     }
-    List<StandingPredicate> predicates = StandingPredicate.in(metadata);
+    List<StandingPredicate> predicates = StandingPredicate.shapingGroupsIn(metadata);
     if (!predicates.isEmpty()) {
       Renaming renaming = source.inForce(metadata);
       if (!warnedAbout.equals(List.of(predicates, renaming))) {

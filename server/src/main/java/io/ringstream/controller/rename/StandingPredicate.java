@@ -2,6 +2,7 @@ package io.ringstream.controller.rename;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
@@ -26,11 +27,12 @@ import java.util.stream.Stream;
 /** The predicate of a hold, a policy, a view or a mute, which is tested on links yet to come. */
 record StandingPredicate(String kind, String id, String text, long setMillis) {
   private static final String HOLD = "hold";
+  private static final String POLICY = "policy";
   private static final String MUTE = "mute";
   private static final int NAMES_SHOWN = 3;
 
-  /** Those that read a name. */
-  static List<StandingPredicate> in(ClusterMetadata metadata) {
+  /** The holds and schedules that read a name. */
+  static List<StandingPredicate> keepingLinksIn(ClusterMetadata metadata) {
     var all = new ArrayList<StandingPredicate>();
     metadata
         .retention()
@@ -42,9 +44,16 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
         .forEach(
             (id, it) -> {
               if (it.policy() instanceof Policy.Schedule schedule) {
-                all.add(new StandingPredicate("policy", id, schedule.drop(), it.sinceMillis()));
+                all.add(ofPolicy(id, schedule.drop(), it.sinceMillis()));
               }
             });
+    all.removeIf(it -> !it.readsNames());
+    return all;
+  }
+
+  /** The views and mutes that read a name. */
+  static List<StandingPredicate> shapingGroupsIn(ClusterMetadata metadata) {
+    var all = new ArrayList<StandingPredicate>();
     metadata
         .forests()
         .views()
@@ -61,20 +70,20 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
     return all;
   }
 
-  static List<StandingPredicate> holdsIn(ClusterMetadata metadata) {
-    return in(metadata).stream().filter(it -> it.kind().equals(HOLD)).toList();
-  }
-
   static StandingPredicate ofHold(String id, String keep, long setMillis) {
     return new StandingPredicate(HOLD, id, keep, setMillis);
   }
 
-  /** The ids of the holds of which no example can show whether they survive a renaming. */
-  static List<String> untraceableHolds(ClusterMetadata metadata) {
-    return holdsIn(metadata).stream()
-        .filter(it -> !it.isTraceable())
-        .map(StandingPredicate::id)
-        .toList();
+  static StandingPredicate ofPolicy(String id, String drop, long setMillis) {
+    return new StandingPredicate(POLICY, id, drop, setMillis);
+  }
+
+  boolean isHold() {
+    return kind.equals(HOLD);
+  }
+
+  boolean sparesNames() {
+    return new NameTests(outline()).areNegated();
   }
 
   boolean isTraceable() {
@@ -82,7 +91,7 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
   }
 
   boolean readsNames() {
-    return text.contains("src") || text.contains("dst");
+    return PredicateText.readsNames(text);
   }
 
   /**
@@ -113,7 +122,8 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
               .distinct()
               .toList();
       // A hold that has an address at one site may still be meant for the next.
-      List<String> placed = predicate.kind().equals(HOLD) ? List.of() : tests.wholeNames();
+      List<String> placed =
+          predicate.isHold() || predicate.kind().equals(POLICY) ? List.of() : tests.wholeNames();
       SortedMap<String, List<String>> renamed = renaming.newNames(picked(tests, tried), placed);
       missed(tests, predicate.kind().equals(MUTE) ? mutes : tests, renamed)
           .ifPresent(names -> misses.add("the " + predicate.kind() + " " + predicate.id() + names));

@@ -139,7 +139,8 @@ public final class AuditEntryBuilder {
   private void noteHolds(Map<String, StoredHold> before, Map<String, StoredHold> after) {
     after.forEach(
         (id, hold) -> {
-          if (!hold.equals(before.get(id))) {
+          StoredHold old = before.get(id);
+          if (old == null || !(hold.doubt() == null ? old : old.with(hold.doubt())).equals(hold)) {
             add("hold.set", id, hold.keep());
           }
         });
@@ -193,7 +194,9 @@ public final class AuditEntryBuilder {
   private void notePolicies(Map<String, StoredPolicy> before, Map<String, StoredPolicy> after) {
     after.forEach(
         (id, standing) -> {
-          if (!standing.equals(before.get(id))) {
+          StoredPolicy old = before.get(id);
+          if (old == null
+              || !(standing.doubt() == null ? old : old.with(standing.doubt())).equals(standing)) {
             add("policy.set", id, Json.MAPPER.valueToTree(standing.policy()).toString());
           }
         });

@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Finds what has shaped the names of one body, and is not stated by its token. */
-final class UsedSpellings {
+public final class UsedSpellings {
   private UsedSpellings() {}
 
-  static List<Spelling> of(ParseOptions reading, LogLinks links) {
+  public static List<Spelling> of(ParseOptions reading, LogLinks links) {
     Naming naming = reading.naming();
     if (links.isEmpty() || !naming.completesLocalNames()) {
       return List.of();

@@ -64,6 +64,18 @@ public final class NameTests {
     return isTraceable(formula);
   }
 
+  /** Whether a name that passes some test may thereby fail the predicate. */
+  public boolean areNegated() {
+    return nodes(formula)
+        .filter(
+            it ->
+                it instanceof Formula.Not
+                    || it instanceof Formula.Xor
+                    || it instanceof Formula.Choice)
+        .flatMap(NameTests::nodes)
+        .anyMatch(NameTests::isEnd);
+  }
+
   private static boolean isTraceable(FormulaNode node) {
     return switch (node) {
       case Formula.Related it

@@ -34,7 +34,14 @@ function holdsTable(holds) {
   const rows = Object.entries(holds).map(([id, hold]) => ({ id, ...hold }));
   if (rows.length === 0) return note("No hold is in force, so a cut may delete any link.");
   const columns = [
-    ["Hold", (hold) => [el("strong", {}, hold.id), el("pre", {}, legible(hold.keep))]],
+    [
+      "Hold",
+      (hold) => [
+        el("strong", {}, hold.id),
+        el("pre", {}, legible(hold.keep)),
+        hold.warning && el("p.warning", {}, disarm(hold.warning)),
+      ],
+    ],
     ["Set by", (hold) => disarm(hold.set_by), "tight"],
     ["Set at (UTC)", (hold) => time(hold.set_at), "tight"],
     ["", (hold) => may("administer") && liftButton(hold), "number"],

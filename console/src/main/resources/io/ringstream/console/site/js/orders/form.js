@@ -187,6 +187,7 @@ async function preview(order, form) {
   const links = count(reached, "link");
   const give = () => (isCut ? placeCut : place)({ ...order, run, revision }, form);
   const hasHeld = isCut && run.held > 0;
+  const holds = hasHeld ? Object.values((await call("GET", "holds")).holds) : [];
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
     "div.preview",
@@ -201,6 +202,7 @@ async function preview(order, form) {
     bar(share, isCut ? "bad" : "busy"),
     warnings,
     hasHeld && el("p", {}, `Holds save ${count(run.held, "other matching link")}.`),
+    holds.map((hold) => hold.warning && el("p.warning", {}, disarm(hold.warning))),
     reached + run.held === 0 && el("p", {}, badge("bad", "No match"), " ", NAMES_HAVE_PREFIXES),
     el(
       "p.hint",
