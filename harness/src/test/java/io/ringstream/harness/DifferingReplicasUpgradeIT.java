@@ -1,5 +1,6 @@
 package io.ringstream.harness;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +68,9 @@ class DifferingReplicasUpgradeIT {
       client.awaitHealthy();
     }
 
+    // The hold reads names, so it keeps every link until it is confirmed.
+    String keep = client.send(Request.get("/v1/holds/court")).json().get("keep").asText();
+    client.sendWithRevision(Request.put("/v1/holds/court", Map.of("keep", keep)));
     client.jobCut("all", "true");
     client.awaitCut("all", Job::purged);
     assertThat(client.summary().links()).isOne();
