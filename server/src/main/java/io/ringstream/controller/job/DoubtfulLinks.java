@@ -43,7 +43,7 @@ final class DoubtfulLinks {
    * revision, since either may have been written before the names changed.
    */
   static boolean areConfirmedBy(Author author, NextControllerState pendingState) {
-    return author.fence() == null || author.precondition() == null
+    return (author.fence() == null || author.precondition() == null)
         ? !author.lacksRevision()
         : pendingState
             .revisions()
