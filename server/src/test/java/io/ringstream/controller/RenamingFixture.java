@@ -24,7 +24,6 @@ import io.ringstream.metadata.RealmTable;
 import io.ringstream.metadata.StoredRealm;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.Label;
-import io.ringstream.platform.codec.FeatureLevels;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.List;
@@ -166,7 +165,7 @@ abstract class RenamingFixture extends WatchCoordinatorFixture {
             token.facts(),
             tableOf(realmsOf(settings)),
             () -> assets == null ? Assets.NONE : AssetCsv.parse(assets.get()),
-            settings.featureLevel() >= FeatureLevels.THIRD);
+            settings.featureLevel());
     var stated = new TreeMap<>(from.stated());
     if (log.body().startsWith("src_user")) {
       stated.put(Declarations.COLUMNS, "src=src_user,dst=dst_host");
