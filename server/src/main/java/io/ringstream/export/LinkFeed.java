@@ -14,6 +14,7 @@ import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.NameHasher;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.query.groups.GroupQueryService;
@@ -46,7 +47,7 @@ public record LinkFeed(LoopRpc endpoint, MetadataCache metadataCache, GroupQuery
       @Nullable String view, String text, int limit, String token, ReplyMemory memory) {
     FeedCursor cursor = FeedCursor.parse(metadataCache.metadata().key(), view, text);
     return groups
-        .askedBy(token, memory)
+        .askedBy(new ClientKey(token, ""), memory)
         .snapshot(List.of(), Freshness.FRESH)
         .thenCompose(
             at ->

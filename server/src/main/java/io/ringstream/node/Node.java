@@ -72,9 +72,9 @@ import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
 import io.ringstream.query.stages.ChangeReader;
-import io.ringstream.query.stages.QuestionGatherer;
-import io.ringstream.query.stages.StagedForestReader;
+import io.ringstream.query.stages.HeadClient;
 import io.ringstream.ring.RingNode;
+import io.ringstream.ring.protocol.RingMessages;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ChangeFeeds;
 import io.ringstream.service.ClusterApi;
@@ -253,12 +253,9 @@ public final class Node implements ClusterApi {
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
     main.answer(NewLeader.class, this::turnTo);
     this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
-    var servingHead = new QuestionGatherer(main, metadataCache);
+    var heads = new HeadClient(main, metadataCache);
     this.groupQueries =
-        new GroupQueryService(
-            main,
-            new StagedForestReader(main, metadataCache, servingHead::ask),
-            LookupRequest.NO_TOKEN);
+        new GroupQueryService(main, heads.reader(RingMessages.MAIN_FOREST), LookupRequest.NO_TOKEN);
     this.linkQueries =
         new LinkQueryService(
             new LinkQueryStarter(
@@ -276,10 +273,7 @@ public final class Node implements ClusterApi {
             controller,
             clock,
             generation ->
-                new GroupQueryService(
-                    main,
-                    StagedForestReader.ofView(main, metadataCache, generation),
-                    LookupRequest.NO_TOKEN),
+                new GroupQueryService(main, heads.reader(generation), LookupRequest.NO_TOKEN),
             linkQueries);
     new ViewRefresher(
             loops.main(), metadataCache, views, controller, clock, replicaHandle::isActive)

@@ -8,6 +8,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.Label;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
@@ -47,15 +48,15 @@ record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
         new StagedForestReader(
             endpoint,
             metadataCache,
-            (request, timeoutMillis) ->
+            (_, _, _, request) ->
                 endpoint.call(
                     headOf(generation),
-                    new LookUpInGeneration(generation, request),
-                    timeoutMillis));
+                    new LookUpInGeneration(generation, request.apply(TIMEOUT_MILLIS)),
+                    TIMEOUT_MILLIS));
     var attempt =
         new ForestReader.Attempt(
             Freshness.FRESH,
-            LookupRequest.NO_TOKEN,
+            new ClientKey(LookupRequest.NO_TOKEN, ""),
             ReplyMemory.unlimited(),
             _ -> {},
             TIMEOUT_MILLIS);

@@ -33,10 +33,8 @@ import io.ringstream.ring.head.QuestionIntake;
 import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.head.RingTimeline;
 import io.ringstream.ring.protocol.RingContext;
-import io.ringstream.ring.protocol.RingMessages.GatheredQuestions;
+import io.ringstream.ring.protocol.RingMessages;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
-import io.ringstream.ring.protocol.RingMessages.LookUpInView;
-import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.ReadAttempt;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
@@ -120,14 +118,15 @@ public final class RingNode {
         RingResult.class,
         ringMessage -> tell(ringMessage.ringEpoch(), head -> head.returned(ringMessage)));
     endpoint.answer(WaitingForStage.class, _ -> Done.DONE);
-    var intake =
-        new QuestionIntake(
-            context, () -> head(metadataCache.metadata().forests().serving().ringEpochId()));
-    endpoint.serve(LookupRequest.class, intake::ask);
-    endpoint.serve(GatheredQuestions.class, intake::askAll);
+    QuestionIntake.serve(
+        endpoint,
+        forest ->
+            head(
+                forest == RingMessages.MAIN_FOREST
+                    ? metadataCache.metadata().forests().serving().id()
+                    : forest));
     endpoint.serve(
         LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
-    endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));
     endpoint.answer(ReadAttempt.class, ask -> head(ask.ringEpoch()).attempt());
     endpoint.serveReadOnly(FoldChanges.class, this::foldChanges);
     HomeNameResolver.serve(context);

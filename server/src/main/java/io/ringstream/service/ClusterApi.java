@@ -149,10 +149,8 @@ public interface ClusterApi extends GraphQueries {
     int MAX_GROUPS = 1_000;
     int MAX_HUBS = 100;
 
-    /**
-     * The same questions, within that token's share of the head's queue, and within that memory.
-     */
-    Questions askedBy(String token, ReplyMemory memory);
+    /** The same questions, within that asker's share of the head's time, and within that memory. */
+    Questions askedBy(ClientKey asker, ReplyMemory memory);
 
     /** The same questions. Each tells the listener where its time went, if that is known. */
     default Questions timedBy(Consumer<QuestionTimeline> listener) {

@@ -165,7 +165,7 @@ public final class FakeCluster
   }
 
   @Override
-  public Questions askedBy(String token, ReplyMemory memory) {
+  public Questions askedBy(ClientKey asker, ReplyMemory memory) {
     return this;
   }
 

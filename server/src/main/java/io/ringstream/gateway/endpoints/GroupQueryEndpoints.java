@@ -84,6 +84,6 @@ public final class GroupQueryEndpoints {
   }
 
   private ClusterApi.Questions questions(AdmittedRequest call) {
-    return graph.questions().askedBy(call.caller(), call.replyMemory()).timedBy(call::timed);
+    return graph.questions().askedBy(call.sender(), call.replyMemory()).timedBy(call::timed);
   }
 }

@@ -132,6 +132,12 @@ public final class FairQueue<T extends FairQueue.Item> {
     return taken(token, oldest);
   }
 
+  /** The newest item of the client whose turn it is. There must be one. */
+  public T takeNewest() {
+    TokenQueue<T> token = tokens.next();
+    return taken(token, token.clients.next().entries.removeLast());
+  }
+
   /**
    * The newest item of whoever has the most waiting, if that is more than {@code sender} would
    * have: of another token if one is greedier, or else of another client of its own.

@@ -2,6 +2,7 @@ package io.ringstream.query.groups;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.ReplyMemory;
 import java.util.List;
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * loop may call. Cursors belong to the reader that gave them, and are null for a first page.
  */
 public interface ForestReader {
-  /** What every question has. {@code token} is limited to a fair share of the forest's time. */
+  /** What every question has. {@code asker} is limited to a fair share of the forest's time. */
   record Attempt(
       Freshness freshness,
-      String token,
+      ClientKey asker,
       ReplyMemory memory,
       Consumer<QuestionTimeline> timed,
       long timeoutMillis) {}

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -24,36 +25,36 @@ public final class GroupQueryService implements ClusterApi.Questions {
 
   private final LoopRpc endpoint;
   private final ForestReader forest;
-  private final String token;
+  private final ClientKey asker;
   private final ReplyMemory memory;
   private final Consumer<QuestionTimeline> timed;
 
   /** {@code token} stands for the questions that nodes ask by themselves. */
   public GroupQueryService(LoopRpc endpoint, ForestReader forest, String token) {
-    this(endpoint, forest, token, ReplyMemory.unlimited(), _ -> {});
+    this(endpoint, forest, new ClientKey(token, ""), ReplyMemory.unlimited(), _ -> {});
   }
 
   private GroupQueryService(
       LoopRpc endpoint,
       ForestReader forest,
-      String token,
+      ClientKey asker,
       ReplyMemory memory,
       Consumer<QuestionTimeline> timed) {
     this.endpoint = endpoint;
     this.forest = forest;
-    this.token = token;
+    this.asker = asker;
     this.memory = memory;
     this.timed = timed;
   }
 
   @Override
-  public GroupQueryService askedBy(String token, ReplyMemory memory) {
-    return new GroupQueryService(endpoint, forest, token, memory, timed);
+  public GroupQueryService askedBy(ClientKey asker, ReplyMemory memory) {
+    return new GroupQueryService(endpoint, forest, asker, memory, timed);
   }
 
   @Override
   public GroupQueryService timedBy(Consumer<QuestionTimeline> listener) {
-    return new GroupQueryService(endpoint, forest, token, memory, listener);
+    return new GroupQueryService(endpoint, forest, asker, memory, listener);
   }
 
   @Override
@@ -162,7 +163,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
       Freshness freshness, Function<ForestReader.Attempt, CompletableFuture<T>> question) {
     return retry(
         leftMillis ->
-            question.apply(new ForestReader.Attempt(freshness, token, memory, timed, leftMillis)),
+            question.apply(new ForestReader.Attempt(freshness, asker, memory, timed, leftMillis)),
         endpoint.loop().nowMillis() + TIMEOUT_MILLIS);
   }
 

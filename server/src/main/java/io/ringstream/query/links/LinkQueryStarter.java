@@ -94,7 +94,7 @@ public final class LinkQueryStarter {
   }
 
   GroupQueryService forest(Options options) {
-    return forest.askedBy(options.sender().token(), options.memory());
+    return forest.askedBy(options.sender(), options.memory());
   }
 
   /** The groups of some names, at that watermark or a later one. It completes on the query loop. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
-import io.ringstream.api.Refusal;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.metadata.ClusterMetadata;
@@ -13,7 +12,6 @@ import io.ringstream.model.NameHasher;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.query.groups.ForestReader;
 import io.ringstream.query.groups.QuerySnapshot;
-import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,25 +35,9 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
 
   /** The way to the head of the generation that it reads. */
   public interface Head {
-    CompletableFuture<LookupResponse> ask(LookupRequest request, long timeoutMillis);
-  }
-
-  /** Reads one generation of a view, for as long as that serves. */
-  public static StagedForestReader ofView(
-      LoopRpc endpoint, MetadataCache metadataCache, long generation) {
-    return new StagedForestReader(
-        endpoint,
-        metadataCache,
-        (request, timeoutMillis) -> {
-          int node =
-              metadataCache
-                  .metadata()
-                  .forests()
-                  .generation(generation)
-                  .orElseThrow(() -> Refusal.unavailable("The view has just changed. Ask again."))
-                  .head();
-          return endpoint.call(node, new LookUpInView(generation, request), timeoutMillis);
-        });
+    /** {@code request} takes the time that is left when it is sent. */
+    CompletableFuture<LookupResponse> ask(
+        Attempt attempt, boolean allowsStale, int names, LongFunction<LookupRequest> request);
   }
 
   @Override
@@ -207,14 +190,15 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
     var fingerprints = new NameHasher(metadata.key());
     List<EntityLookup> entityLookups =
         names.stream().map(fingerprints::of).map(EntityLookup::of).toList();
-    var request =
-        new LookupRequest(
-            entityLookups,
-            wantsShape,
-            freshness,
-            attempt.timeoutMillis() - MARGIN_MILLIS,
-            attempt.token());
-    return head.ask(request, attempt.timeoutMillis())
+    LongFunction<LookupRequest> request =
+        leftMillis ->
+            new LookupRequest(
+                entityLookups,
+                wantsShape,
+                freshness,
+                leftMillis - MARGIN_MILLIS,
+                attempt.asker().token());
+    return head.ask(attempt, freshness.allowStale(), names.size(), request)
         .thenApply(
             seen -> {
               Optional.ofNullable(seen.timeline()).ifPresent(attempt.timed());

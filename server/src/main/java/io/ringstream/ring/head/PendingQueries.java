@@ -16,14 +16,15 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.head.NameResolver.Look;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +36,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A name that was not found may come with a later round. So while a round is under way, the
  * homes <i>hold</i> a small question's lookup until that round has ended there. Where they cannot,
  * the missing names get a <i>second look</i> after the round.
+ *
+ * <p>The work for an event must not grow with the questions that wait, or a head that is late gets
+ * later. So each event has an index, which {@link #file} keeps.
  */
 public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS = 50_000;
   private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
   private static final int MAX_QUESTIONS_PER_LOOKUP = 256;
+  private static final int PARTS_OF_A_FAILED_LOOKUP = 8;
+  private static final int MAX_RETRIES_AT_ONCE = 64;
 
   private final EventLoop loop;
   private final HomeQuestionResolver resolver;
@@ -53,6 +59,23 @@ public final class PendingQueries {
    * arrival.
    */
   private final Set<Question> waiting = new LinkedHashSet<>();
+
+  /** All that wait, by when they accept a stale answer or expire. */
+  private final QuestionIndex byTime = new QuestionIndex();
+
+  /** All that wait, by the first stage that their lookups need in the ring. */
+  private final QuestionIndex byStage = new QuestionIndex();
+
+  /** Those that lack only a watermark, by that. */
+  private final QuestionIndex ready = new QuestionIndex();
+
+  /** The small ones that have a name which was not found, by the watermark that is fresh. */
+  private final QuestionIndex missing = new QuestionIndex();
+
+  /** The questions of failed lookups, in parts, so that one cannot hold up the others for long. */
+  private final Queue<List<Question>> failed = new ArrayDeque<>();
+
+  private long arrivals;
 
   /** For each ring message's question that waits for a lookup, how to make that lookup again. */
   private final Set<Runnable> secondLooks = new LinkedHashSet<>();
@@ -88,6 +111,7 @@ public final class PendingQueries {
 
   /** One question, from its arrival to its reply. */
   static final class Question {
+    final long serial;
     final LookupRequest ask;
     final boolean mustServe;
     final RingTimeline.Stamps stamps;
@@ -98,14 +122,21 @@ public final class PendingQueries {
     /** The lowest watermark that may answer it; none until the controller has been read. */
     private long lowest = Long.MAX_VALUE;
 
+    private boolean acceptsStale;
     private @Nullable Resolved resolved;
 
     private @Nullable Lookup underway;
 
-    Question(LookupRequest ask, boolean mustServe, long sinceMillis) {
+    Question(long serial, LookupRequest ask, boolean mustServe, long sinceMillis) {
+      this.serial = serial;
       this.ask = ask;
       this.mustServe = mustServe;
       this.stamps = new RingTimeline.Stamps(sinceMillis);
+    }
+
+    /** One that allows a stale answer accepts it after half of its time. */
+    private boolean mayYetAcceptStale() {
+      return ask.freshness().allowStale() && !acceptsStale;
     }
 
     boolean isSmall() {
@@ -135,7 +166,7 @@ public final class PendingQueries {
     this.onResolved = onResolved;
   }
 
-  CompletableFuture<LookupResponse> add(LookupRequest ask, boolean mustServe, long nowMillis) {
+  CompletableFuture<LookupResponse> add(LookupRequest ask, boolean mustServe, long arrivedMillis) {
     int weight = 1 + ask.entityLookups().size();
     var asker = new ClientKey(ask.token(), "");
     if (mustServe ? !clients.allows(asker, weight) : watchedLookups + weight > MAX_ENTITY_LOOKUPS) {
@@ -144,15 +175,53 @@ public final class PendingQueries {
     IntConsumer hold =
         mustServe ? change -> clients.add(asker, change) : change -> watchedLookups += change;
     hold.accept(weight);
-    var question = new Question(ask, mustServe, nowMillis);
+    var question = new Question(arrivals++, ask, mustServe, arrivedMillis);
     question.reply.whenComplete(
         (_, _) -> {
           hold.accept(-weight);
-          waiting.remove(question);
+          remove(question);
         });
     unread.add(question);
     waiting.add(question);
+    file(question);
     return question.reply;
+  }
+
+  /** Call it after every change of a question. */
+  private void file(Question question) {
+    if (!waiting.contains(question)) {
+      return;
+    }
+    Resolved resolved = question.resolved;
+    Lookup underway = question.underway;
+    byTime.put(
+        question,
+        question.stamps.arrivedMillis
+            + question.ask.timeoutMillis() / (question.mayYetAcceptStale() ? 2 : 1));
+    byStage.put(
+        question,
+        Math.min(
+            resolved == null ? Integer.MAX_VALUE : resolved.retired(),
+            underway == null ? Integer.MAX_VALUE : underway.retired()));
+    if (resolved != null || question.isHeld()) {
+      ready.put(question, Math.max(question.lowest, question.acceptsStale ? 0 : question.freshAt));
+    } else {
+      ready.remove(question);
+    }
+    if (question.isSmall()
+        && underway == null
+        && resolved != null
+        && HomeQuestionResolver.mayMiss(question.ask.entityLookups(), resolved.entityLookups())) {
+      missing.put(question, question.freshAt);
+    } else {
+      missing.remove(question);
+    }
+  }
+
+  private void remove(Question question) {
+    if (waiting.remove(question)) {
+      List.of(byTime, byStage, ready, missing).forEach(index -> index.remove(question));
+    }
   }
 
   /**
@@ -160,8 +229,11 @@ public final class PendingQueries {
    * that waits for the ring to catch up would keep the stages that the ring needs to get rid of.
    */
   void resolve(int retired) {
-    resolveInGroups(
-        List.copyOf(waiting), retired, question -> question.isSmall() && question.resolved != null);
+    resolveInGroups(byStage.upTo(retired - 1L), retired);
+    int retries = 0;
+    while (retries < MAX_RETRIES_AT_ONCE && !failed.isEmpty()) {
+      retries += resolve(failed.remove(), retired) ? 1 : 0;
+    }
   }
 
   /**
@@ -174,38 +246,32 @@ public final class PendingQueries {
     for (Question question : waiting) {
       question.resolved = null;
       question.underway = null;
+      file(question);
     }
-    resolveInGroups(List.copyOf(waiting), retired, Question::isSmall);
+    failed.clear();
+    resolveInGroups(List.copyOf(waiting), retired);
     List.copyOf(secondLooks).forEach(Runnable::run);
   }
 
   /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
   int oldestRetired(int retired) {
-    int oldest = retired;
-    for (Question question : waiting) {
-      Resolved resolved = question.resolved;
-      Lookup underway = question.underway;
-      oldest = Math.min(oldest, resolved == null ? retired : resolved.retired());
-      oldest = Math.min(oldest, underway == null ? retired : underway.retired());
-    }
-    return oldest;
+    return (int) byStage.lowestKey(retired);
   }
 
   /**
    * Returns the questions for the next read of the controller, and begins to resolve them. The
-   * small ones share a lookup. If that fails, each is tried alone, so that one cannot hold up the
-   * others.
+   * small ones share a lookup.
    */
   List<Question> takeUnread(int retired) {
     List<Question> taken = List.copyOf(unread);
     unread.clear();
-    resolveInGroups(taken, retired, Question::isSmall);
+    resolveInGroups(taken, retired);
     return taken;
   }
 
-  private void resolveInGroups(List<Question> all, int retired, Predicate<Question> shares) {
-    List<Question> sharing = all.stream().filter(shares).toList();
-    all.stream().filter(shares.negate()).toList().forEach(one -> resolve(List.of(one), retired));
+  private void resolveInGroups(List<Question> all, int retired) {
+    List<Question> sharing = all.stream().filter(Question::isSmall).toList();
+    all.stream().filter(it -> !it.isSmall()).forEach(one -> resolve(List.of(one), retired));
     Lists.partition(sharing, MAX_QUESTIONS_PER_LOOKUP).forEach(some -> resolve(some, retired));
   }
 
@@ -215,12 +281,10 @@ public final class PendingQueries {
         .awaitableRound()
         .ifPresent(
             round -> {
+              List<Question> reached = missing.upTo(round.watermark());
+              reached.forEach(missing::remove);
               List<Question> due =
-                  waiting.stream()
-                      .filter(it -> it.isSmall() && it.underway == null && it.resolved != null)
-                      .filter(it -> it.freshAt <= round.watermark())
-                      .filter(it -> lacksLook(it, round.watermark()))
-                      .toList();
+                  reached.stream().filter(it -> lacksLook(it, round.watermark())).toList();
               Lists.partition(due, MAX_QUESTIONS_PER_LOOKUP)
                   .forEach(some -> lookUp(some, retired, round));
             });
@@ -245,6 +309,7 @@ public final class PendingQueries {
         question.stamps.readMillis = loop.nowMillis();
         question.metadataVersion = watermarkResponse.metadataVersion();
         question.lowest = Math.max(wanted, watermarkResponse.floor());
+        file(question);
       }
     }
   }
@@ -253,21 +318,15 @@ public final class PendingQueries {
    * Removes and returns the questions that can be answered at {@code watermark}, which the ring is
    * about to reach.
    */
-  List<Question> takeAnswerable(long watermark, long nowMillis) {
+  List<Question> takeAnswerable(long watermark) {
     var boarding = new ArrayList<Question>();
     int lookupsLeft = MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE;
-    for (Iterator<Question> all = waiting.iterator(); all.hasNext() && lookupsLeft > 0; ) {
-      Question question = all.next();
-      boolean acceptsStale =
-          question.ask.freshness().allowStale()
-              && nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis() / 2;
-      if ((question.resolved != null || question.isHeld())
-          && watermark >= question.lowest
-          && (watermark >= question.freshAt || acceptsStale)) {
-        boarding.add(question);
-        lookupsLeft -= question.ask.entityLookups().size();
-        all.remove();
-      }
+    for (Optional<Question> next = ready.firstUpTo(watermark);
+        next.isPresent() && lookupsLeft > 0;
+        next = ready.firstUpTo(watermark)) {
+      boarding.add(next.get());
+      lookupsLeft -= next.get().ask.entityLookups().size();
+      remove(next.get());
     }
     return boarding;
   }
@@ -328,10 +387,13 @@ public final class PendingQueries {
         });
   }
 
-  /** Refuses the questions that have timed out. */
+  /** Refuses the questions that have timed out, and notes those that now accept a stale answer. */
   void expire(long nowMillis) {
-    for (Question question : List.copyOf(waiting)) {
-      if (nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis()) {
+    for (Question question : byTime.upTo(nowMillis)) {
+      if (question.mayYetAcceptStale()) {
+        question.acceptsStale = true;
+        file(question);
+      } else {
         question.reply.completeExceptionally(
             question.resolved == null && !question.isHeld()
                 ? Refusal.unavailable(
@@ -346,19 +408,24 @@ public final class PendingQueries {
   void close() {
     List.copyOf(waiting).forEach(question -> question.reply.completeExceptionally(notServing()));
     unread.clear();
+    failed.clear();
   }
 
   public static RpcException notServing() {
     return RpcException.declined("this ring does not serve");
   }
 
-  /** Resolves all of those questions that need it, with one lookup. */
-  private void resolve(List<Question> questions, int retired) {
+  /** Resolves all of those questions that need it, with one lookup, and says whether any did. */
+  private boolean resolve(List<Question> questions, int retired) {
     var asking = new ArrayList<Question>();
     for (Question question : questions) {
       Resolved known = question.resolved;
+      if (!waiting.contains(question)) {
+        continue;
+      }
       if (question.ask.entityLookups().isEmpty()) {
         question.resolved = new Resolved(List.of(), retired, new Moment(planner.watermark(), null));
+        file(question);
       } else if (question.underway == null && (known == null || known.retired() != retired)) {
         asking.add(question);
       }
@@ -367,6 +434,7 @@ public final class PendingQueries {
       boolean mayHold = asking.stream().allMatch(Question::isSmall);
       lookUp(asking, retired, planner.awaitableRound().filter(_ -> mayHold).orElse(null));
     }
+    return !asking.isEmpty();
   }
 
   /** It keeps what has been found through the same stages. */
@@ -391,6 +459,7 @@ public final class PendingQueries {
       int to = end += question.ask.entityLookups().size();
       question.underway =
           new Lookup(lookup.thenApply(all -> all.subList(from, to)), retired, moment);
+      file(question);
     }
     loop.when(
         runner.watched(resolver.resolveMissing(entities, known, look)),
@@ -403,12 +472,18 @@ public final class PendingQueries {
             List<EntityLookup> own = requireNonNull(question.underway).entityLookups().resultNow();
             question.resolved = new Resolved(own, retired, moment);
             question.underway = null;
+            file(question);
           }
           onResolved.run();
         },
         failure -> {
           if (asked == startsOver) {
-            asking.forEach(question -> question.underway = null);
+            for (Question question : asking) {
+              question.underway = null;
+              file(question);
+            }
+            failed.addAll(
+                Lists.partition(asking, Math.ceilDiv(asking.size(), PARTS_OF_A_FAILED_LOOKUP)));
           }
           lookup.completeExceptionally(failure);
         });

@@ -1,79 +1,81 @@
 package io.ringstream.ring.head;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static io.ringstream.ring.protocol.RingMessages.MAIN_FOREST;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.ErrorResponse;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.RingMessages.GatheredAnswer;
 import io.ringstream.ring.protocol.RingMessages.GatheredAnswers;
 import io.ringstream.ring.protocol.RingMessages.GatheredQuestions;
+import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the questions for the serving head, singly or gathered. When their requests would fill the
- * head's core, its answers tell the other nodes to gather them.
+ * Takes the clients' questions for this node's heads, singly or gathered. A question's time runs
+ * from when it reaches the node, so a loop that is behind does no work for askers who have left.
  */
 public final class QuestionIntake {
-  /** Between virtual machines, so many requests a second take a quarter of a core. */
-  private static final int CROWD_PER_SECOND = 600;
+  private final LoopRpc endpoint;
+  private final LongFunction<RingHead> heads;
 
-  /** Gathering relieves the core, and should not end just because of that. */
-  private static final long CROWDED_FOR_MILLIS = 5_000;
-
-  private final RingContext context;
-  private final Supplier<RingHead> servingHead;
-  private long secondEndMillis = Long.MIN_VALUE;
-  private int questionsOfSecond;
-  private long crowdedUntilMillis = Long.MIN_VALUE;
-
-  /** {@code servingHead} declines if the head is elsewhere. */
-  public QuestionIntake(RingContext context, Supplier<RingHead> servingHead) {
-    this.context = context;
-    this.servingHead = servingHead;
+  private QuestionIntake(LoopRpc endpoint, LongFunction<RingHead> heads) {
+    this.endpoint = endpoint;
+    this.heads = heads;
   }
 
-  public CompletableFuture<LookupResponse> ask(LookupRequest question) {
-    count();
-    return servingHead.get().ask(question).thenApply(it -> isCrowded() ? it.fromCrowdedHead() : it);
+  /** {@code heads} declines if that forest's head is elsewhere. */
+  public static void serve(LoopRpc endpoint, LongFunction<RingHead> heads) {
+    var intake = new QuestionIntake(endpoint, heads);
+    intake.serveTimed(LookupRequest.class, (it, since) -> intake.ask(MAIN_FOREST, it, since));
+    intake.serveTimed(
+        LookUpInView.class, (it, since) -> intake.ask(it.generation(), it.lookup(), since));
+    intake.serveTimed(GatheredQuestions.class, intake::askAll);
   }
 
-  public CompletableFuture<GatheredAnswers> askAll(GatheredQuestions gathered) {
-    return Futures.all(gathered.questions().stream().map(this::askOne).toList())
+  private <R, Q extends RpcRequest<R>> void serveTimed(
+      Class<Q> type, BiFunction<Q, Long, CompletableFuture<R>> handler) {
+    endpoint
+        .peers()
+        .serve(
+            type,
+            request -> {
+              long arrivedMillis = endpoint.loop().nowMillis();
+              return endpoint.loop().submit(() -> handler.apply(request, arrivedMillis));
+            });
+  }
+
+  private CompletableFuture<LookupResponse> ask(
+      long forest, LookupRequest question, long arrivedMillis) {
+    try {
+      return endpoint.loop().nowMillis() - arrivedMillis < question.timeoutMillis()
+          ? heads.apply(forest).ask(question, arrivedMillis)
+          : failedFuture(RpcException.declined("the head was too busy to read the question"));
+    } catch (Refusal | RpcException refused) {
+      return failedFuture(refused);
+    }
+  }
+
+  private CompletableFuture<GatheredAnswers> askAll(
+      GatheredQuestions gathered, long arrivedMillis) {
+    return Futures.all(
+            gathered.questions().stream()
+                .map(it -> ask(gathered.forest(), it, arrivedMillis).handle(QuestionIntake::answer))
+                .toList())
         .thenApply(GatheredAnswers::new);
   }
 
-  private CompletableFuture<GatheredAnswer> askOne(LookupRequest question) {
-    try {
-      return ask(question)
-          .handle(
-              (response, failure) ->
-                  new GatheredAnswer(response, failure == null ? null : ErrorResponse.of(failure)));
-    } catch (Refusal | RpcException refused) {
-      return completedFuture(new GatheredAnswer(null, ErrorResponse.of(refused)));
-    }
-  }
-
-  private void count() {
-    long now = context.loop().nowMillis();
-    if (now >= secondEndMillis) {
-      secondEndMillis = now + 1_000;
-      questionsOfSecond = 0;
-    }
-    if (++questionsOfSecond >= CROWD_PER_SECOND
-        || (questionsOfSecond >= CROWD_PER_SECOND / 4 && context.loop().isShortOfCpu())) {
-      crowdedUntilMillis = now + CROWDED_FOR_MILLIS;
-    }
-  }
-
-  /** Only a cluster at feature level 3 counts as large. */
-  private boolean isCrowded() {
-    return context.loop().nowMillis() < crowdedUntilMillis
-        && context.metadataCache().metadata().isLarge();
+  private static GatheredAnswer answer(
+      @Nullable LookupResponse response, @Nullable Throwable failure) {
+    return new GatheredAnswer(response, failure == null ? null : ErrorResponse.of(failure));
   }
 }

@@ -211,18 +211,19 @@ public final class RingHead {
     proceed();
   }
 
-  public CompletableFuture<LookupResponse> ask(LookupRequest ask) {
-    return ask(ask, true);
+  /** The question's time runs from {@code arrivedMillis}, when it reached this node. */
+  public CompletableFuture<LookupResponse> ask(LookupRequest ask, long arrivedMillis) {
+    return ask(ask, true, arrivedMillis);
   }
 
   /** Answers also while this generation is being built, so the answer is not for clients. */
   public CompletableFuture<LookupResponse> askServingOrNot(LookupRequest ask) {
-    return ask(ask, false);
+    return ask(ask, false, context.loop().nowMillis());
   }
 
-  private CompletableFuture<LookupResponse> ask(LookupRequest ask, boolean mustServe) {
-    CompletableFuture<LookupResponse> reply =
-        questions.add(ask, mustServe, context.loop().nowMillis());
+  private CompletableFuture<LookupResponse> ask(
+      LookupRequest ask, boolean mustServe, long arrivedMillis) {
+    CompletableFuture<LookupResponse> reply = questions.add(ask, mustServe, arrivedMillis);
     read();
     return reply;
   }
@@ -283,7 +284,6 @@ public final class RingHead {
   /** Does all that can be done now: sends what is ready, and asks for more. */
   private void proceed() {
     while (!closed) {
-      long now = context.loop().nowMillis();
       int unsent = Math.min(planner.oldestRetired(retired), questions.oldestRetired(retired));
       int first = Math.min(unsent, planner.heldRetired());
       // What was asked for before the window filled must not pile up into one huge ring message.
@@ -300,7 +300,7 @@ public final class RingHead {
         return;
       }
       List<Question> boarding =
-          planner.isAtRest() ? questions.takeAnswerable(planner.watermark(), now) : List.of();
+          planner.isAtRest() ? questions.takeAnswerable(planner.watermark()) : List.of();
       if (!boarding.isEmpty()
           || (planner.isAtRest() && planner.watermark() > lastSent.watermark())) {
         sendWithQuestions(boarding, first);
@@ -536,9 +536,9 @@ public final class RingHead {
 
   private void tick() {
     if (!closed) {
+      questions.expire(context.loop().nowMillis());
       questions.resolve(retired);
       proceed();
-      questions.expire(context.loop().nowMillis());
       context.loop().after(TICK_MILLIS, this::tick);
     }
   }

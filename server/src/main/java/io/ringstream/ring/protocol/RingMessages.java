@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages that pass through the ring, and the requests that its head and stages serve. */
 public final class RingMessages {
+  /** In place of a view's generation: whichever generation of the main forest serves. */
+  public static final long MAIN_FOREST = 0;
+
   private RingMessages() {}
 
   /**
@@ -191,7 +194,7 @@ public final class RingMessages {
    * The answer to any question, and where to find the evidence for it.
    *
    * @param endStage every link of the answer's graph has reached a stage before this one
-   * @param crowded the head asks that further questions be gathered
+   * @param crowded only a head of 0.4.0 sets it, and only such a node reads it
    */
   public record LookupResponse(
       ReadView readView,
@@ -226,26 +229,18 @@ public final class RingMessages {
           timeline,
           false);
     }
-
-    public LookupResponse fromCrowdedHead() {
-      return new LookupResponse(
-          readView,
-          entityLookups,
-          links,
-          entities,
-          groups,
-          largest,
-          shape,
-          endStage,
-          timeline,
-          true);
-    }
   }
 
-  /** Asks a gatherer to take a question to the serving head, together with others. */
-  public record PassQuestion(LookupRequest question) implements RpcRequest<LookupResponse> {}
+  /**
+   * Asks a gatherer to take a question to a head, together with others.
+   *
+   * @param forest a view's generation, or {@link #MAIN_FOREST}
+   */
+  public record PassQuestion(LookupRequest question, @Since(FeatureLevels.FOURTH) long forest)
+      implements RpcRequest<LookupResponse> {}
 
-  public record GatheredQuestions(List<LookupRequest> questions)
+  public record GatheredQuestions(
+      List<LookupRequest> questions, @Since(FeatureLevels.FOURTH) long forest)
       implements RpcRequest<GatheredAnswers> {}
 
   public record GatheredAnswers(List<GatheredAnswer> answers) {}

@@ -18,10 +18,15 @@ public final class ManualEventLoop implements EventLoop {
     long endMillis = nowMillis + millis;
     while (!tasks.isEmpty() && tasks.element().dueMillis() <= endMillis) {
       Task next = tasks.remove();
-      nowMillis = next.dueMillis();
+      nowMillis = Math.max(nowMillis, next.dueMillis());
       next.action().run();
     }
     nowMillis = endMillis;
+  }
+
+  /** For a task that takes so long. */
+  public void stall(long millis) {
+    nowMillis += millis;
   }
 
   public void setCoreFill(double fill) {

@@ -11,6 +11,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,15 +72,51 @@ class RingHeadTest {
     int admitted = 0;
     for (int names : List.of(9_999, 9_999, 9_999, 9_999, 9_999, 999, 999, 999, 999, 99, 99)) {
       try {
-        head.ask(lookup(names, "greedy"));
+        ask(lookup(names, "greedy"));
         admitted++;
       } catch (Refusal _) { // It has had its share.
       }
     }
 
     assertThat(admitted).isGreaterThanOrEqualTo(4);
-    assertThat(head.ask(lookup(2, "modest"))).isNotDone();
+    assertThat(ask(lookup(2, "modest"))).isNotDone();
     assertThat(head.askServingOrNot(lookup(10_000, LookupRequest.NO_TOKEN))).isNotDone();
+  }
+
+  /**
+   * Each of them once got a lookup of its own at the next tick, and a late head never caught up.
+   */
+  @Test
+  void aPileSharesItsLookupsAlsoWhenTheyFail() {
+    IntStream.range(0, 5_120).forEach(_ -> ask(lookup(2, "program")));
+    loop.runFor(0);
+    assertThat(peers.waiting(LookUpAtHome.class)).hasSize(1);
+    loop.runFor(200);
+    assertThat(peers.waiting(LookUpAtHome.class)).hasSize(1 + 20);
+
+    for (int tick = 0; tick < 5; tick++) {
+      peers
+          .waiting(LookUpAtHome.class)
+          .forEach(_ -> peers.fail(LookUpAtHome.class, RpcException.declined("not yet")));
+      loop.runFor(100);
+      assertThat(peers.waiting(LookUpAtHome.class)).hasSizeBetween(1, 64);
+    }
+  }
+
+  @Test
+  void aQuestionThatRanOutOfTimeInTheLoopsQueueIsNotRead() {
+    var lateLoop = new ManualEventLoop();
+    QuestionIntake.serve(new LoopRpc(peers, lateLoop), _ -> head);
+    lateLoop.execute(() -> lateLoop.stall(1_000));
+    CompletableFuture<LookupResponse> reply = peers.ask(lookup(2, "program"));
+    lateLoop.runFor(1_000);
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(peers.waiting(LookUpAtHome.class)).isEmpty();
+  }
+
+  private CompletableFuture<LookupResponse> ask(LookupRequest question) {
+    return head.ask(question, loop.nowMillis());
   }
 
   private static LookupRequest lookup(int names, String token) {
@@ -94,7 +132,7 @@ class RingHeadTest {
   @Test
   void anAnswerNamesTheMetadataOfItsOwnWatermarkThoughItsQuestionWasReadBefore() {
     CompletableFuture<LookupResponse> answer =
-        head.ask(new LookupRequest(List.of(), false, Freshness.FRESH, 1_000));
+        ask(new LookupRequest(List.of(), false, Freshness.FRESH, 1_000));
     loop.runFor(0);
 
     peers.reply(PollWatermark.class, poll -> !poll.fresh(), watermarkResponse(7, 2));
@@ -117,7 +155,7 @@ class RingHeadTest {
     loop.runFor(0);
 
     CompletableFuture<LookupResponse> answer =
-        head.ask(new LookupRequest(List.of(), false, new Freshness(true, 0), 1_000));
+        ask(new LookupRequest(List.of(), false, new Freshness(true, 0), 1_000));
     for (int tick = 0; tick < 20; tick++) {
       loop.runFor(100);
       peers.waiting(RingMessage.class).forEach(this::comeBack);
@@ -133,7 +171,7 @@ class RingHeadTest {
     loop.runFor(0);
 
     CompletableFuture<LookupResponse> answer =
-        head.ask(new LookupRequest(List.of(), false, new Freshness(true, 0), 1_000));
+        ask(new LookupRequest(List.of(), false, new Freshness(true, 0), 1_000));
     loop.runFor(0);
     peers.reply(
         PollWatermark.class,
