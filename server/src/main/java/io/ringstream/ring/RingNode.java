@@ -56,7 +56,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +72,7 @@ public final class RingNode {
   private final Map<StageId, HostedStage> stages = new LinkedHashMap<>();
   private final Map<RingEpochId, RingHead> heads = new LinkedHashMap<>();
   private final Map<RingEpochId, HeadTakeover> takeovers = new LinkedHashMap<>();
+  private volatile Set<RingEpochId> headsHere = Set.of();
   private volatile List<NodeReport.JournalStatus> report = List.of();
 
   /** The generations that may have files here; null until the folder has been looked at. */
@@ -114,9 +114,7 @@ public final class RingNode {
           return Done.DONE;
         });
     serveAtStage(DescribeStage.class, (runner, _) -> runner.describe());
-    endpoint.answer(
-        RingResult.class,
-        ringMessage -> tell(ringMessage.ringEpoch(), head -> head.returned(ringMessage)));
+    peers.serve(RingResult.class, this::takeResult);
     endpoint.answer(WaitingForStage.class, _ -> Done.DONE);
     QuestionIntake.serve(
         endpoint,
@@ -257,6 +255,7 @@ public final class RingNode {
         takeovers.computeIfAbsent(ringEpoch, _ -> takeOver(metadata, generation));
       }
     }
+    headsHere = Set.copyOf(heads.keySet());
   }
 
   /** The head begins under the metadata in which it asked, and then takes the newest. */
@@ -329,10 +328,19 @@ public final class RingNode {
     }
   }
 
-  private Done tell(RingEpochId ringEpoch, Consumer<RingHead> heartbeatResponse) {
-    RingHead head = head(ringEpoch);
-    context.loop().execute(() -> heartbeatResponse.accept(head));
-    return Done.DONE;
+  /** A head that is here acknowledges at once, or its full loop would look like a narrow line. */
+  private CompletableFuture<Done> takeResult(RingResult result) {
+    boolean isHere = headsHere.contains(result.ringEpoch());
+    CompletableFuture<Done> taken =
+        context
+            .loop()
+            .submit(
+                () -> {
+                  RingHead head = head(result.ringEpoch());
+                  context.loop().execute(() -> head.returned(result));
+                  return completedFuture(Done.DONE);
+                });
+    return isHere ? completedFuture(Done.DONE) : taken;
   }
 
   private RingHead head(long generation) {

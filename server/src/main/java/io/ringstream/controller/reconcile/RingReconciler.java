@@ -40,6 +40,7 @@ public final class RingReconciler {
   private final EraReconciler eras;
   private final ReplayLog replays;
   private final RingTakeovers takeovers;
+  private final MoveBudget moves;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
   public RingReconciler(
@@ -50,12 +51,14 @@ public final class RingReconciler {
     this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
     this.replays = new ReplayLog(ringProgress, clock);
     this.takeovers = new RingTakeovers(liveness, ringProgress, clock);
+    this.moves = new MoveBudget(ringProgress, clock);
     this.clock = clock;
     this.liveness = liveness;
     this.directory = directory;
   }
 
   public void reconcile(NextControllerState pendingState) {
+    moves.refill(pendingState);
     for (ForestGeneration generation : pendingState.metadata().forests().generations()) {
       switch (generation.state()) {
         case DISCARDED -> {}
@@ -78,9 +81,15 @@ public final class RingReconciler {
     ClusterMetadata metadata = pendingState.metadata();
     Predicate<StageAssignment> isLost = isLost(metadata);
     List<StageAssignment> lost = generation.ring().assignments().stream().filter(isLost).toList();
+    boolean isNeeded = lost.stream().anyMatch(role -> !isManned(metadata, role));
     if (!lost.isEmpty()) {
-      lost.stream().filter(takeovers::isSilent).forEach(role -> liveness.suspect(role.host()));
-      takeovers.replace(pendingState, generation, isLost, "a node has left the ring");
+      if (isNeeded || moves.allows(generation)) {
+        lost.stream().filter(takeovers::isSilent).forEach(role -> liveness.suspect(role.host()));
+        if (takeovers.replace(pendingState, generation, isLost, "a node has left the ring")
+            && !isNeeded) {
+          moves.spend(generation);
+        }
+      }
     } else if (clock.getAsLong() >= keepSlowHostsUntilMillis && takeovers.isSettled(generation)) {
       handOver(pendingState, generation);
     }
@@ -92,13 +101,31 @@ public final class RingReconciler {
     ClusterMetadata metadata = pendingState.metadata();
     Predicate<Integer> isSlow = metadata.membership()::isSlow;
     Predicate<Integer> isMisplaced = node -> !StagePlacer.suits(metadata, generation, node);
-    if (!takeovers.handOver(
-            pendingState, generation, isSlow, "a node in the ring is slow or stopping")
-        && !generation.isOfView()
-        && metadata.placements().control().isAtRest()) {
-      takeovers.handOver(
-          pendingState, generation, isMisplaced, "the ring belongs on the reserved nodes");
+    String why = "a node in the ring is slow or stopping";
+    if (!moves.allows(generation) || runsOn(generation, isSlow.and(mustBeLeft(metadata)))) {
+      takeovers.handOver(pendingState, generation, isSlow.and(mayLeave(metadata, generation)), why);
+    } else if (takeovers.handOver(pendingState, generation, isSlow, why)
+        || (!generation.isOfView()
+            && metadata.placements().control().isAtRest()
+            && takeovers.handOver(
+                pendingState, generation, isMisplaced, "the ring belongs on the reserved nodes"))) {
+      moves.spend(generation);
     }
+  }
+
+  private static boolean runsOn(ForestGeneration generation, Predicate<Integer> among) {
+    return generation.ring().assignments().stream().map(StageAssignment::host).anyMatch(among);
+  }
+
+  /** Such a node is as good as gone, so no {@link MoveBudget} keeps a ring there. */
+  private Predicate<Integer> mustBeLeft(ClusterMetadata metadata) {
+    return node ->
+        metadata.membership().stopping().contains(node)
+            || SlowNodeDetector.isChoked(liveness, node);
+  }
+
+  private Predicate<Integer> mayLeave(ClusterMetadata metadata, ForestGeneration generation) {
+    return mustBeLeft(metadata).or(_ -> moves.allows(generation));
   }
 
   private Predicate<StageAssignment> isLost(ClusterMetadata metadata) {
@@ -119,12 +146,18 @@ public final class RingReconciler {
           pendingState.checkpoint(generation),
           "a node has left the ring");
     } else if (mayLeaveSlowHosts
-        && hasSlowHost(metadata, generation, isWorthAReplay(metadata, generation))) {
-      layOut(
-          pendingState,
-          generation,
-          pendingState.checkpoint(generation),
-          "a node in the ring is slow");
+        && hasSlowHost(
+            metadata,
+            generation,
+            isWorthAReplay(metadata, generation).and(mayLeave(metadata, generation)))) {
+      if (layOut(
+              pendingState,
+              generation,
+              pendingState.checkpoint(generation),
+              "a node in the ring is slow")
+          && moves.allows(generation)) {
+        moves.spend(generation);
+      }
     } else {
       ForestGeneration next = eras.advance(pendingState, generation);
       boolean replayIsShort = eras.isReplayShort(pendingState, generation, next);

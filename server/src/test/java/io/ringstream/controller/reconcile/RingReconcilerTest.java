@@ -23,10 +23,11 @@ import org.junit.jupiter.api.Test;
 class RingReconcilerTest {
   private long nowMillis;
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final HeadReportTracker ringProgress = new HeadReportTracker(() -> nowMillis);
   private final RingReconciler reconciler =
       new RingReconciler(
           liveness,
-          new HeadReportTracker(() -> nowMillis),
+          ringProgress,
           new DirectoryReconciler(liveness, Duration.ofDays(1)),
           () -> nowMillis);
   private final NextControllerState pendingState =
@@ -147,6 +148,50 @@ class RingReconcilerTest {
 
     assertThat(serving().ringEpoch()).isEqualTo(ringEpoch + 1);
     assertThat(serving().ring().term()).isZero();
+  }
+
+  @Test
+  void slownessThatFollowsTheRingMovesItOnlyAFewTimesUntilItKeepsUp() {
+    putHeadOn(4);
+    assertThat(movesWhileTheHeadIsSlow(30)).isEqualTo(MoveBudget.MAX_MOVES);
+
+    pendingState.revise(pendingState.metadata().withSlow(List.of()));
+    for (int second = 0; second < 10; second++) {
+      ringProgress.heard(serving().ringEpochId(), serving().base(), pendingState.ringWatermark());
+      passASecond();
+    }
+    assertThat(movesWhileTheHeadIsSlow(10)).isEqualTo(2);
+    assertThat(movesWhileTheHeadIsSlow(60)).isEqualTo(1);
+  }
+
+  @Test
+  void aDeadHeadIsReplacedThoughNoMoveIsLeft() {
+    putHeadOn(4);
+    movesWhileTheHeadIsSlow(30);
+    int head = serving().head();
+
+    liveness.refused(head);
+    reconciler.reconcile(pendingState);
+
+    assertThat(serving().head()).isNotEqualTo(head);
+  }
+
+  private int movesWhileTheHeadIsSlow(int seconds) {
+    int moves = 0;
+    for (int second = 0; second < seconds; second++) {
+      int head = serving().head();
+      pendingState.revise(
+          pendingState.metadata().withSlow(List.of(new SlowNode(head, SlowNode.Cause.CPU))));
+      passASecond();
+      moves += serving().head() == head ? 0 : 1;
+    }
+    return moves;
+  }
+
+  private void passASecond() {
+    nowMillis += 1_000;
+    beat();
+    reconciler.reconcile(pendingState);
   }
 
   private void putHeadOn(int node) {
