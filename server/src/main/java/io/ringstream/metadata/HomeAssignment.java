@@ -33,6 +33,11 @@ public record HomeAssignment(
   public static final int MAX_STAGES = 4;
 
   private static final int MAX_ROUND_LINKS_PER_NODE = 65_536;
+
+  /** Only its replicas can feed a shard's links. */
+  public static final int MAX_ROUND_LINKS_PER_SHARD =
+      ClusterMetadata.REPLICAS * MAX_ROUND_LINKS_PER_NODE;
+
   private static final int MIN_ROUND_LINKS = 64;
   private static final int MIN_ERA_NAMES = 8;
 

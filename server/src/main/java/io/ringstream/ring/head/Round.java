@@ -58,7 +58,11 @@ final class Round {
    * @param mayGoOn it may read past its end, as long as it selects no more links than it has
    *     positions
    */
-  record Range(int shard, long from, long to, int turn, boolean mayGoOn) {}
+  record Range(int shard, long from, long to, int turn, boolean mayGoOn) {
+    long size() {
+      return to - from;
+    }
+  }
 
   /** A window that has come back, after reading so many positions. */
   record Fed(long positions, long links, WindowOutcome outcome) {}
@@ -92,11 +96,11 @@ final class Round {
     }
   }
 
-  /** The next attempt at the same windows. */
-  Round repeatedAs(Attempt next, long nowMillis) {
+  /** The next attempt, from the same start. */
+  Round repeatedAs(Attempt next, List<Range> windows, long nowMillis) {
     var again = new WindowFeeder.Context(shared.ringEpoch(), era(), watermark(), retired(), next);
     return new Round(
-        next.number(), again, start, goal, ranges, policy, answersQuestions, nowMillis);
+        next.number(), again, start, goal, windows, policy, answersQuestions, nowMillis);
   }
 
   /** Null below feature level 3, at which it cannot be abandoned. */
@@ -238,6 +242,10 @@ final class Round {
   /** How many positions it covers. */
   long size() {
     return LongStream.of(ends).sum() - start.fed();
+  }
+
+  long plannedSize() {
+    return ranges.stream().mapToLong(Range::size).sum();
   }
 
   long[] ends() {

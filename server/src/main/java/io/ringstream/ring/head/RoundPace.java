@@ -1,6 +1,7 @@
 package io.ringstream.ring.head;
 
 import io.ringstream.home.HomeGrid;
+import io.ringstream.metadata.HomeAssignment;
 
 /** What the last round says about the next: its size, its start, and the way of its messages. */
 final class RoundPace {
@@ -40,15 +41,24 @@ final class RoundPace {
    */
   private static final long GRID_MAX_MILLIS_PER_HOME = 150;
 
+  /** Below this part of a full round, a round's size is not why it failed. */
+  private static final int SMALL_ROUNDS_PER_FULL = 16;
+
   private final int homeNodes;
+  private final long smallRoundLinks;
   private final boolean rests;
   private long nextStartMillis = Long.MIN_VALUE;
   private long bytesPerLink = MAX_BYTES_PER_LINK;
   private long lastRoundMillis;
+
+  /** It halves with each large round that is abandoned, and doubles with each round that ends. */
+  private long provenLinks = ROUND_BYTES;
+
   private boolean bindsTwice;
 
-  RoundPace(int homeNodes, ReadPolicy policy) {
-    this.homeNodes = homeNodes;
+  RoundPace(HomeAssignment homes, ReadPolicy policy) {
+    this.homeNodes = homes.nodeCount();
+    this.smallRoundLinks = homes.roundLinks() / SMALL_ROUNDS_PER_FULL;
     this.rests = policy.isSelective() && homeNodes >= HOMES_OF_A_LARGE_CLUSTER;
   }
 
@@ -66,7 +76,16 @@ final class RoundPace {
   }
 
   long maxLinks() {
-    return ROUND_BYTES / bytesPerLink;
+    return Math.min(provenLinks, ROUND_BYTES / bytesPerLink);
+  }
+
+  /** Whether it may have failed for its size. */
+  boolean isLarge(Round round) {
+    return round.plannedSize() > smallRoundLinks;
+  }
+
+  void largeRoundAbandoned(Round round) {
+    provenLinks = round.plannedSize() / 2;
   }
 
   /** Whether most windows of the last round needed a second bind. */
@@ -81,6 +100,7 @@ final class RoundPace {
 
   void roundEnded(Round round, long nowMillis) {
     bindsTwice = round.mostlyBoundTwice();
+    provenLinks = Math.min(2 * provenLinks, ROUND_BYTES);
     lastRoundMillis = nowMillis - round.beganMillis();
     long least = round.size() >= TELLING_ROUND_LINKS ? 1 : bytesPerLink / 2;
     bytesPerLink = Math.clamp(round.bundleBytes() / round.size() + 1, least, MAX_BYTES_PER_LINK);

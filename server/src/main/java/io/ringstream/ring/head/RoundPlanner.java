@@ -52,6 +52,9 @@ final class RoundPlanner {
   /** A shard with more windows than this in a round is far busier than a node's share. */
   private final int maxWindowsOfLeader;
 
+  /** On the grid, the letters of all of a feeder's windows share their messages. */
+  private final long maxShardLinks;
+
   private State state = new AtRest();
   private Wait wait = Wait.NONE;
   private EarlyCheckpoint earlyCheckpoint;
@@ -121,7 +124,9 @@ final class RoundPlanner {
     this.policy = policy;
     this.homesKnowAttempts = homes.lineup() != null;
     this.eraFill = new EraFill(homes);
-    this.pace = new RoundPace(homes.nodeCount(), policy);
+    this.pace = new RoundPace(homes, policy);
+    this.maxShardLinks =
+        homes.usesGrid() ? HomeAssignment.MAX_ROUND_LINKS_PER_SHARD : Long.MAX_VALUE;
     this.catchUp = new CatchUpPace(homes.nodeCount());
     this.maxWindowsOfLeader =
         2 * Math.ceilDiv(homes.roundLinks(), homes.nodeCount() * Feed.MAX_LINKS);
@@ -262,13 +267,19 @@ final class RoundPlanner {
 
   /**
    * Abandons the attempt under way, and begins the next. No era ends and no question enters the
-   * ring in between, since the homes may still have names of the abandoned one.
+   * ring in between, since the homes may still have names of the abandoned one. A large round is
+   * halved, or one that failed for its size would fail for ever.
    */
   Round repeat(long nowMillis, Attempts attempts) {
     Feeding abandoned = feeding();
     checkState(homesKnowAttempts, "the homes could not undo that round");
-    Round round =
-        abandoned.round().repeatedAs(requireNonNull(attempts.plan(++begun, kept)), nowMillis);
+    List<Range> ranges = abandoned.round().ranges();
+    if (pace.isLarge(abandoned.round())) {
+      pace.largeRoundAbandoned(abandoned.round());
+      ranges = rangesTowards(abandoned.target().limitFrom(reached.positions()), Long.MAX_VALUE);
+    }
+    Attempt next = requireNonNull(attempts.plan(++begun, kept));
+    Round round = abandoned.round().repeatedAs(next, ranges, nowMillis);
     state = new Feeding(abandoned.target(), round);
     return round;
   }
@@ -363,6 +374,11 @@ final class RoundPlanner {
   private List<Range> rangesTowards(long[] goal, long maxLinks) {
     long room = Math.min(maxLinks, Math.min(pace.maxLinks(), eraFill.room()));
     long roundsLeft = Math.ceilDiv(LongStream.of(goal).sum() - reached.fed(), room);
+    for (int shard = 0; shard < goal.length; shard++) {
+      roundsLeft =
+          Math.max(
+              roundsLeft, Math.ceilDiv(goal[shard] - reached.positions()[shard], maxShardLinks));
+    }
     var ranges = new ArrayList<Range>();
     for (int shard = 0; shard < goal.length; shard++) {
       long from = reached.positions()[shard];

@@ -263,13 +263,17 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
         "Generation {} goes on without the nodes {}, which are late or gone",
         ringEpoch.generation(),
         left);
+    startOver();
+    return true;
+  }
+
+  private void startOver() {
     if (planner.roundUnderWay().isPresent()) {
       context.counters().add(Metric.ROUNDS_REPEATED_TOTAL, 1);
       patience.abandoned();
       start(planner.repeat(context.loop().nowMillis(), this::plan));
     }
     onLeftOut.run();
-    return true;
   }
 
   private boolean mayRelieve(int node) {
@@ -409,6 +413,16 @@ final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
   public void fail(Round round, int suspect) {
     boolean mayRepeat = suspect != RpcException.NOBODY && !patience.isExhausted();
     if (!isUnderWay(round) || (mayRepeat && doWithout(Set.of(suspect)))) {
+      return;
+    }
+    // A replay would plan the same round. If a home is really gone, it will not enter the repeat.
+    if (mayLeaveOut() && !round.awaitsHomes() && planner.pace().isLarge(round)) {
+      LOG.info(
+          "Generation {} halves a round of {} links, which failed at node {}",
+          ringEpoch.generation(),
+          round.plannedSize(),
+          suspect);
+      startOver();
       return;
     }
     long waitMillis = startMillis + MIN_EPOCH_MILLIS - context.loop().nowMillis();

@@ -12,10 +12,12 @@ import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.RowResponse;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import io.ringstream.shard.read.RowFeedService;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ final class WindowDispatcher {
   static final int MANY_HOMES = 24;
 
   private static final long HUB_LINKS_PER_HOME_OF_FEW = 256;
+
+  // A message may have 16 MiB. A link takes up to 96 bytes of a bundle, and about 200 of letters.
+  static final long MAX_LINKS_PER_REPLY = 131_072;
+  static final long MAX_LINKS_PER_HUB = 65_536;
 
   private final RingContext context;
   private final Absences absences;
@@ -122,28 +128,56 @@ final class WindowDispatcher {
       orders.forEach(this::feedDirectly);
       return;
     }
+    Function<Way, List<RoundRouter.Row>> rowsOn =
+        way ->
+            routes.route(
+                round.number(),
+                way,
+                steps,
+                orders.stream().map(Order::source).toList(),
+                node -> node == context.endpoint().self() || head.isUnfit(node));
     Way way = wayOf(round);
     if (way != Way.GRID_WITHOUT_PLAN && steps.countsClaims()) {
       round.followPlan();
     }
-    for (RoundRouter.Row row :
-        routes.route(
-            round.number(),
-            way,
-            steps,
-            orders.stream().map(Order::source).toList(),
-            node -> node == context.endpoint().self() || head.isUnfit(node))) {
-      List<Order> own =
-          orders.stream().filter(it -> row.routes().containsKey(it.source())).toList();
-      var request =
-          new FeedRow(
-              own.stream().map(Order::source).toList(),
-              own.stream().map(order -> order.request(row.routes().get(order.source()))).toList());
-      await(
-          own,
-          row.leader(),
-          context.endpoint().peers().call(row.leader(), request, FeedWindow.TIMEOUT_MILLIS));
+    List<RoundRouter.Row> rows = rowsOn.apply(way);
+    if (way == Way.HUBS && rows.stream().anyMatch(row -> overloadsHub(ordersIn(row, orders)))) {
+      rows = rowsOn.apply(Way.GRID);
     }
+    for (RoundRouter.Row row : rows) {
+      for (List<Order> some : fittingOneReply(ordersIn(row, orders))) {
+        var request =
+            new FeedRow(
+                some.stream().map(Order::source).toList(),
+                some.stream().map(it -> it.request(row.routes().get(it.source()))).toList());
+        await(
+            some,
+            row.leader(),
+            context.endpoint().peers().call(row.leader(), request, FeedWindow.TIMEOUT_MILLIS));
+      }
+    }
+  }
+
+  private static List<Order> ordersIn(RoundRouter.Row row, List<Order> orders) {
+    return orders.stream().filter(it -> row.routes().containsKey(it.source())).toList();
+  }
+
+  private static boolean overloadsHub(List<Order> row) {
+    return row.stream().mapToLong(it -> it.range().size()).sum() > MAX_LINKS_PER_HUB;
+  }
+
+  private static List<List<Order>> fittingOneReply(List<Order> row) {
+    var parts = new ArrayList<List<Order>>();
+    long room = 0;
+    for (Order order : row) {
+      if (parts.isEmpty() || order.range().size() > room) {
+        parts.add(new ArrayList<>());
+        room = MAX_LINKS_PER_REPLY;
+      }
+      parts.getLast().add(order);
+      room -= order.range().size();
+    }
+    return parts;
   }
 
   private Way wayOf(Round round) {

@@ -86,8 +86,8 @@ class RoundPlannerTest {
     var homes = new HomeAssignment(hosts, List.of(), 2_000_000, 1_000_000);
     planner =
         new RoundPlanner(
-            new RingEpochId(1, 1), RingCheckpoint.empty(2), homes, ReadPolicy.ALL_LINKS);
-    planner.aimAt(target(1, 1_000_000, 1_000_000));
+            new RingEpochId(1, 1), RingCheckpoint.empty(64), homes, ReadPolicy.ALL_LINKS);
+    planner.aimAt(target(1, hosts.stream().mapToLong(_ -> 2_000_000 / 64).toArray()));
 
     feedRound(0, 500_000);
     assertThat(planner.isAtRest()).isFalse();
@@ -217,6 +217,21 @@ class RoundPlannerTest {
     planner.aimAt(target(2, 200_010, 0));
     feedRound(0, 0);
     assertThat(planner.endsEra(MANY_STAGES)).isFalse();
+  }
+
+  @Test
+  void aLargeRoundIsRepeatedAtHalfItsSizeAndLaterOnesGrowBack() {
+    planner.aimAt(target(1, 1 << 19, 0));
+    assertThat(next().orElseThrow().plannedSize()).isEqualTo(131_072);
+
+    assertThat(IntStream.range(0, 6).mapToLong(_ -> planner.repeat(now, ATTEMPTS).plannedSize()))
+        .containsExactly(65_536L, 32_768L, 16_384L, 8_192L, 8_192L, 8_192L);
+
+    planner.homesEntered(now);
+    planner.roundUnderWay().orElseThrow().ranges().forEach(range -> end(range, 0, 0));
+    Round round = next().orElseThrow();
+    assertThat(round.ranges().getFirst().from()).isEqualTo(8_192);
+    assertThat(round.plannedSize()).isBetween(16_000L, 16_384L);
   }
 
   @Test
