@@ -114,6 +114,7 @@ public final class Node implements ClusterApi {
   private final MetadataCache metadataCache;
   private final ClusterClock clock;
   private final ControllerClient controller;
+  private final StatusReader status;
   private final ClientMarks clientMarks;
   private final WatchedLinkLookup watchedLinks;
   private final AlertPaths alertPaths;
@@ -158,6 +159,8 @@ public final class Node implements ClusterApi {
             config.data().resolve("plan"), loops.main(), world.newBlockingLoop().apply("metadata"));
     this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);
+    this.status =
+        new StatusReader(loops.main(), controller, new GetStatus(config.id(), incarnation));
     // In a large cluster, a node that gathers has nothing else on this high-priority loop.
     new Gatherer(new LoopRpc(world.peers(), loops.ring()));
     this.clientMarks = new ClientMarks(controller, metadataCache, loops.main());
@@ -500,25 +503,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public CompletableFuture<Status> status() {
-    return controller
-        .call(new GetStatus(config.id(), incarnation), STATUS_TIMEOUT_MILLIS)
-        .exceptionally(
-            _ ->
-                new Status(
-                    false,
-                    false,
-                    config.id(),
-                    null,
-                    0,
-                    0,
-                    0,
-                    false,
-                    controller.unreachableWarnings(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of()));
+    return status.read();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
+import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -81,27 +82,45 @@ class PileOfQuestionsTest {
 
   @Test
   void analystsPassThePileAndNoRoleMoves() {
-    pileUp();
+    pileUp(() -> ask("program", () -> unanswered--));
     awaitTheEnd();
     assertThat(terms).hasSize(1);
   }
 
   @Test
   void thePileDoesNotToppleTheHeadThatTakesOver() {
-    pileUp();
+    pileUp(() -> ask("program", () -> unanswered--));
     fleet.hosts().get(fleet.network().headAndLeader().getFirst()).kill(false);
     awaitTheEnd();
     assertThat(terms).hasSize(2);
+  }
+
+  @Test
+  void aPileOfRequestsForTheStatusDoesNotHoldUpTheController() {
+    pileUp(this::askForStatus);
+    awaitTheEnd();
+    assertThat(terms).hasSize(1);
+  }
+
+  private void askForStatus() {
+    fleet.ask(
+        gateway(),
+        ClusterApi::status,
+        status -> {
+          assertThat(status.controlLeader()).isNotNull();
+          unanswered--;
+        },
+        _ -> world.after(SECOND, this::askForStatus));
   }
 
   private void charge(int node, int bytes) {
     fleet.hosts().get(node).life().charge(MESSAGE_MICROS + bytes / BYTES_PER_MICRO);
   }
 
-  private void pileUp() {
+  private void pileUp(Runnable request) {
     unanswered = PILE;
     for (int i = 0; i < PILE; i++) {
-      world.after(world.between(0, SECOND), () -> ask("program", () -> unanswered--));
+      world.after(world.between(0, SECOND), request);
     }
     world.runFor(SECOND);
   }
