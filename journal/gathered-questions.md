@@ -1,7 +1,7 @@
 # Rows gather the questions of a crowded head
 
 - **Decision:** In a large cluster, the head says in its answers when it is crowded. Small questions then go through a node of their row, which passes them on together every 25 ms.
-- **Stands:** yes.
+- **Stands:** in part. Rows now [always gather](question-windows.md), and the head no longer says that it is crowded.
 - **Evidence:** Before and after, in [the model of 64 machines](hubs.md#what-each-change-gained), three seeds each.
 - **Repeat it:** [experiments/round-model](../experiments/round-model/README.md), with `-Dquestions=1200`. `ManyQuestionsTest` counts the requests, and kills a gatherer.
 

@@ -3,7 +3,7 @@
 - **Decision:** a leader hands over only to a member that has answered it, and does so if its own log stalls. The controller acts on a broken connection, and tells all nodes of a loss at once. A large cluster replays nothing for a node that is only slow, and its gateways hold fresh questions while the ring is behind.
 - **Stands:** yes. A silent machine still costs some links about two seconds, and a node's return costs more than its loss.
 - **Evidence:** traces before and after on a quiet machine, in single runs. The two rules for large clusters were not timed.
-- **Repeat it:** the commands under [Results](#results), `HandOverTest`, `StalledLogTest` and `HeldQuestionsTest`.
+- **Repeat it:** the commands under [Results](#results), `HandOverTest` and `StalledLogTest`. [Windows](question-windows.md) have replaced the held questions.
 
 ## The problem
 

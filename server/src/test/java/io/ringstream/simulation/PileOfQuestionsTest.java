@@ -126,18 +126,8 @@ class PileOfQuestionsTest {
   }
 
   private void awaitTheEnd() {
-    long beganMicros = world.nowMicros();
     world.runUntil(() -> unanswered == 0, 15 * SECOND);
     noteAnswer();
-    System.err.println(
-        "PILE "
-            + unanswered
-            + " "
-            + (world.nowMicros() - beganMicros)
-            + " gap "
-            + longestGapMicros
-            + " "
-            + terms);
     assertThat(unanswered).isZero();
     assertThat(longestGapMicros).isLessThan(2 * SECOND);
   }
