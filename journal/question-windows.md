@@ -16,9 +16,9 @@ and never a question that stated a watermark, as all of the libraries' do. Views
 | Rule | Why |
 |---|---|
 | The least window is 512 divided by the number of nodes, and at least 8. | Sixty analysts fit into it, on one node or on sixty. |
-| A prompt answer adds half a question, if others wait. A late one takes half a question away. | The window grows or shrinks by half in one round trip. |
-| An answer is late if it took 500 ms longer than its links did. The head's timeline says how long that was. | Fewer questions would not shorten a scan's round, or a view's rest. |
-| A failure brings back the least window, and keeps its place for 100 ms. | A new head starts small, and one that is not ready is not asked as fast as it can decline. |
+| A prompt answer adds a question, if others wait. A late one takes half a question away, and so does one that expires in a ring that is behind. | The window doubles or halves in one round trip. |
+| An answer is late if it waited longer for other things than for links, and at least 500 ms. The head's timeline says how long each was. | Fewer questions would not shorten a scan's round, or a view's rest. |
+| Any other failure brings back the least window, and keeps its place for 100 ms. | A new head starts small, and one that is not ready is not asked as fast as it can decline. |
 | Every 2 s, the window is cut back to twice what was used. | The window of one pile must not admit the next at once. |
 | Tokens take turns, and within a token its clients. A token with no question at the head may exceed the window. | Analysts pass a program's pile, and its large lookups. |
 | A client's newest question goes first, and none goes with less than 800 ms left. | In a queue that is too long, the oldest would all expire at the head. |

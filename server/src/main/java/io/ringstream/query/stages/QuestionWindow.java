@@ -7,22 +7,23 @@ import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairQueue;
 import io.ringstream.platform.loop.EventLoop;
-import io.ringstream.platform.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
 /**
  * Limits the questions that this node has at one head, so that only finished work admits more. The
- * window grows with prompt answers and shrinks with late ones. A failure makes it small again, as
- * it must be for a new head.
+ * window grows with prompt answers and shrinks with late ones. If the head itself fails, it is
+ * small again, as it must be for a new one.
  *
  * <p>The others wait here, where tokens and their clients take turns. Each client's newest goes
  * first: if not all can be answered, the oldest would run out of time at the head. One loop uses
  * it. See journal/question-windows.md.
  */
 final class QuestionWindow<R> {
-  /** An answer is late if it took this much longer than its links did. */
+  /**
+   * An answer is late if it waited longer for other things than for links, and at least so long.
+   */
   static final long LATE_MILLIS = 500;
 
   /** A question that has waited is not sent with less time left. */
@@ -96,16 +97,21 @@ final class QuestionWindow<R> {
         question.send().apply(question.deadlineMillis() - sentMillis),
         answer -> {
           answeredMillis = loop.nowMillis();
-          if (answeredMillis - sentMillis - excusedMillis.applyAsLong(answer) > LATE_MILLIS) {
-            size = Math.max(leastSize, size - question.weight() / 2.0);
+          long excused = excusedMillis.applyAsLong(answer);
+          if (answeredMillis - sentMillis - excused > Math.max(LATE_MILLIS, excused)) {
+            shrink(question);
           } else if (!waiting.isEmpty()) {
-            size += question.weight() / 2.0;
+            size += question.weight();
           }
           release(question);
           question.reply().complete(answer);
         },
         failure -> {
-          if (namedAFutureWatermark(failure, loop.nowMillis() - sentMillis)) {
+          if (failure instanceof Refusal refusal && refusal.code() == Code.RING_BEHIND) {
+            // A prompt one is for a watermark that does not exist yet.
+            if (loop.nowMillis() - sentMillis > LATE_MILLIS) {
+              shrink(question);
+            }
             release(question);
           } else {
             size = leastSize;
@@ -115,11 +121,8 @@ final class QuestionWindow<R> {
         });
   }
 
-  /** That is the asker's mistake, and says nothing about the head. */
-  private static boolean namedAFutureWatermark(Throwable failure, long tookMillis) {
-    return tookMillis < LATE_MILLIS
-        && RpcException.cause(failure) instanceof Refusal refusal
-        && refusal.code() == Code.RING_BEHIND;
+  private void shrink(Question<R> late) {
+    size = Math.max(leastSize, size - late.weight() / 2.0);
   }
 
   private void release(Question<R> done) {

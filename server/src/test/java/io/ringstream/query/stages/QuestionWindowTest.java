@@ -37,9 +37,12 @@ class QuestionWindowTest {
     assertThat(atHead).hasSize(LEAST);
     answerAllAfter(10, 0);
     answerAllAfter(10, 0);
-    assertThat(atHead).hasSize(18);
+    assertThat(atHead).hasSize(4 * LEAST);
     answerAllAfter(LATE_MILLIS + 1, 0);
-    assertThat(atHead).hasSize(9);
+    assertThat(atHead).hasSize(2 * LEAST);
+    loop.runFor(LATE_MILLIS + 1);
+    endAll(reply -> reply.completeExceptionally(new Refusal(Code.RING_BEHIND, "behind")));
+    assertThat(atHead).hasSize(LEAST);
     answerAllAfter(LATE_MILLIS + 1, 0);
     assertThat(atHead).hasSize(LEAST);
   }
@@ -47,8 +50,8 @@ class QuestionWindowTest {
   @Test
   void anAnswerThatWaitedForItsLinksIsNotLate() {
     pile(1_000);
-    answerAllAfter(2_000, 1_900);
-    assertThat(atHead).hasSize(12).allMatch(it -> it.leftMillis() == TIMEOUT_MILLIS - 2_000);
+    answerAllAfter(2_000, 1_100);
+    assertThat(atHead).hasSize(2 * LEAST).allMatch(it -> it.leftMillis() == TIMEOUT_MILLIS - 2_000);
   }
 
   @Test
