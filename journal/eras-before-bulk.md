@@ -11,6 +11,18 @@ On slow disks [a cut's copying stopped the cluster](bugs/a-cuts-copying-holds-up
 | Give merges and copies their own loop, with their state | Not built. Two threads would then rename and delete in one folder, and a partition can leave at any time. |
 | **Keep all decisions on the directory's loop, and send only the bytes elsewhere** | Chosen. See the figures below. |
 
+**The figures.** Eight nodes of one core had 40 million links, disks that wrote 15 MB a second to each file, a scan of 200,000 links a second, and 20 analysts. One sensor was then cut. The versions took turns on a machine that ran nothing else.
+
+| | 0.4.0 | With the bulk loop |
+|---|--:|--:|
+| Whole seconds in a row without an answer | 7, 12, 11 | 0, 0, 0 |
+| The longest wait of a batch, s | 14, 20, 20 | 1, 1, 1 |
+| Questions refused | 85, 80, 60 | 0, 0, 0 |
+| The cut's copying, s | 39, 37, 33 | 36, 36, 33 |
+| CPU of the whole run, fill included, s | 669, 698, 641 | 630, 668, 652 |
+
+So the copy is no slower, and the further changes of thread cost nothing that shows.
+
 **The rule.** The directory's loop alone creates, renames and deletes files. The bulk loop gets an open file, and reads, writes or syncs it.
 So a partition that leaves unlinks its unfinished files at once, and a step that is still under way writes into a file without a name.
 A large file is unlinked while it is open, and closed on the bulk loop, because freeing its blocks is the slow part.
