@@ -78,6 +78,24 @@ class GroupWatchesIT {
   }
 
   @Test
+  void anAlertThatWaitsComesEarlyBeforeACutAndBeforeItsWatchIsRemoved() {
+    for (String id : List.of("resting", "bystander")) {
+      run(cluster, "watch", "add", id, "--group-of", "r:a", "--every-seconds", 3_600);
+    }
+    client.save(line("r:a", "r:b"));
+    awaitAlerts("resting", 1);
+    awaitAlerts("bystander", 1);
+
+    client.save(line("r:a", "r:intruder"));
+    cut("hides", "dst == 'r:intruder'");
+    client.save(line("r:a", "r:c") + line("r:a", "r:d"));
+    run(cluster, "watch", "remove", "resting");
+
+    assertThat(alertsOf("resting")).extracting(Alert::size).containsExactly(2L, 3L, 4L);
+    assertThat(alertsOf("bystander")).extracting(Alert::size).containsExactly(2L, 3L);
+  }
+
+  @Test
   void eachLargeGroupOfAViewAlertsOnceUpToTheLimit() {
     client.send(Request.put("/v1/views/large", Map.of("where", "src.startsWith('l:')")));
     run(cluster, "watch", "add", "large", "--min-size", 3, "--view", "large");

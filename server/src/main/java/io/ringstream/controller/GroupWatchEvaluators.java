@@ -31,6 +31,17 @@ record GroupWatchEvaluators(GroupWatchEvaluator changed, GroupWatchEvaluator lar
     large.expedite(watermark);
   }
 
+  @Override
+  public boolean hasSettled(StoredWatch watch, long watermark) {
+    return changed.hasSettled(watch, watermark) || large.hasSettled(watch, watermark);
+  }
+
+  @Override
+  public void settle(StoredWatch watch, long watermark) {
+    changed.settle(watch, watermark);
+    large.settle(watch, watermark);
+  }
+
   long stalledMillis() {
     return Math.max(changed.stalledMillis(), large.stalledMillis());
   }

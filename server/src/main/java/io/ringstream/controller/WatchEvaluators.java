@@ -142,6 +142,22 @@ final class WatchEvaluators implements WatchProgress {
   }
 
   @Override
+  public boolean hasSettled(StoredWatch watch, long watermark) {
+    return watch.lists().isOnGroups()
+        ? onGroupsOf(watch.lists().forest()).hasSettled(watch, watermark)
+        : hasChecked(watch, watermark);
+  }
+
+  @Override
+  public void settle(StoredWatch watch, long watermark) {
+    if (watch.lists().isOnGroups()) {
+      onGroupsOf(watch.lists().forest()).settle(watch, watermark);
+    } else {
+      expedite(watermark);
+    }
+  }
+
+  @Override
   public void expedite(long watermark) {
     links.expedite(watermark);
     byForest.values().forEach(evaluator -> evaluator.expedite(watermark));

@@ -324,7 +324,7 @@ final class WatchSwitchGuard implements WatchGate {
         && !evaluators.links().hasCheckedAll(pendingState.watches(), watermark)) {
       openChecks.add(checkLinks);
     }
-    List<StoredWatch> unchecked = uncheckedGroups(pendingState, changes.keySet());
+    List<StoredWatch> unchecked = uncheckedGroups(pendingState, changes.keySet(), cuts);
     if (openChecks.isEmpty() && !unchecked.isEmpty()) {
       waiting.groupsUntilMillis =
           Math.min(waiting.groupsUntilMillis, loop.nowMillis() + GROUPS_MILLIS);
@@ -338,6 +338,9 @@ final class WatchSwitchGuard implements WatchGate {
           waiting.needed.add(serving);
         }
         openChecks.add(() -> evaluators.onGroupsOf(forest).expedite(watermark));
+        unchecked.stream()
+            .filter(watch -> cuts && watch.lists().forest().equals(forest))
+            .forEach(watch -> openChecks.add(() -> evaluators.settle(watch, watermark)));
       }
     }
     if (openChecks.isEmpty()) {
@@ -362,11 +365,20 @@ final class WatchSwitchGuard implements WatchGate {
     return new SwitchState.AwaitingFreeze();
   }
 
-  /** The watches on the groups of those forests that may have an alert due. */
-  private List<StoredWatch> uncheckedGroups(NextControllerState pendingState, Set<String> forests) {
+  /**
+   * The watches on the groups of those forests that may have an alert due. A cut would also hide
+   * for good one that waits for its watch's rest.
+   */
+  private List<StoredWatch> uncheckedGroups(
+      NextControllerState pendingState, Set<String> forests, boolean cuts) {
+    long watermark = pendingState.ringWatermark();
     return pendingState.watches().watches().values().stream()
         .filter(watch -> watch.lists().isOnGroups() && forests.contains(watch.lists().forest()))
-        .filter(watch -> !evaluators.hasChecked(watch, pendingState.ringWatermark()))
+        .filter(
+            watch ->
+                !(cuts
+                    ? evaluators.hasSettled(watch, watermark)
+                    : evaluators.hasChecked(watch, watermark)))
         .toList();
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Compares the group of each watched name with that of its last alert, in one lookup. A name that
@@ -30,14 +31,24 @@ public record ChangedGroupCheck(GroupLookup lookup) implements GroupCheck {
   }
 
   @Override
+  public boolean leftSomeOut(Finding finding) {
+    return finding.repeatInMillis() != WatchLists.NEVER;
+  }
+
+  @Override
   public CompletableFuture<List<Finding>> run(
-      List<StoredWatch> watches, WatchLog.View view, long nowMillis) {
+      List<StoredWatch> watches,
+      Predicate<StoredWatch> mayRest,
+      WatchLog.View view,
+      long nowMillis) {
     List<String> names =
         watches.stream()
             .flatMap(
                 watch ->
                     watch.lists().a().toList().stream()
-                        .filter(name -> restMillis(watch, name, nowMillis) == 0))
+                        .filter(
+                            name ->
+                                !mayRest.test(watch) || restMillis(watch, name, nowMillis) == 0))
             .distinct()
             .toList();
     var fingerprints = new NameHasher(view.key());
@@ -51,17 +62,23 @@ public record ChangedGroupCheck(GroupLookup lookup) implements GroupCheck {
                 groups.put(names.get(i), GroupCheck.groupOf(found.groups().get(i)));
               }
               return watches.stream()
-                  .map(watch -> compare(watch, groups, found.watermark(), nowMillis))
+                  .map(
+                      watch ->
+                          compare(watch, mayRest.test(watch), groups, found.watermark(), nowMillis))
                   .toList();
             });
   }
 
   private static Finding compare(
-      StoredWatch watch, Map<String, Alert.Group> groups, long watermark, long nowMillis) {
+      StoredWatch watch,
+      boolean mayRest,
+      Map<String, Alert.Group> groups,
+      long watermark,
+      long nowMillis) {
     var news = new LinkedHashMap<String, Alert.Group>();
     long repeatInMillis = WatchLists.NEVER;
     for (String name : watch.lists().a().toList()) {
-      long rest = restMillis(watch, name, nowMillis);
+      long rest = mayRest ? restMillis(watch, name, nowMillis) : 0;
       Alert.Group last = watch.groupProgress().lastGroupOf(name);
       if (rest > 0) {
         repeatInMillis = Math.min(repeatInMillis, rest);

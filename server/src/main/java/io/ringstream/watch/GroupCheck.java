@@ -6,6 +6,7 @@ import io.ringstream.model.Label;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Checks one kind of watches on groups against a forest. It keeps no state, and commits nothing.
@@ -40,7 +41,18 @@ public interface GroupCheck {
   /** How long the forest is left alone after a pass that took that long. */
   long pauseMillis(long passMillis);
 
-  /** {@code nowMillis} is the time of day. */
+  /** Whether the pass left out a name that may not alert yet. */
+  default boolean leftSomeOut(Finding finding) {
+    return false;
+  }
+
+  /**
+   * @param mayRest false for a watch that must alert now, however recently it has
+   * @param nowMillis the time of day
+   */
   CompletableFuture<List<Finding>> run(
-      List<StoredWatch> watches, WatchLog.View view, long nowMillis);
+      List<StoredWatch> watches,
+      Predicate<StoredWatch> mayRest,
+      WatchLog.View view,
+      long nowMillis);
 }

@@ -6,6 +6,8 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ public final class GroupWatchEvaluator implements WatchProgress {
 
   /** By a watch's revision, a watermark at which it has no alert due. */
   private Map<Long, Long> checkedThrough = Map.of();
+
+  /** The same, from the last pass that left none of its names out. */
+  private Map<Long, Long> settledThrough = Map.of();
+
+  /** By a watch's revision, the watermark through which it is to be settled. */
+  private final Map<Long, Long> toSettle = new HashMap<>();
 
   private @Nullable WatchState listed;
   private List<StoredWatch> watches = List.of();
@@ -59,6 +67,20 @@ public final class GroupWatchEvaluator implements WatchProgress {
   public void expedite(long watermark) {
     hurryThrough = Math.max(hurryThrough, watermark);
     loop.execute(this::wake);
+  }
+
+  @Override
+  public boolean hasSettled(StoredWatch watch, long watermark) {
+    return settledThrough.getOrDefault(watch.revision(), -1L) >= watermark;
+  }
+
+  @Override
+  public void settle(StoredWatch watch, long watermark) {
+    GroupRule rule = watch.lists().groups();
+    if (rule != null && check.isFor(rule)) {
+      toSettle.merge(watch.revision(), watermark, Math::max);
+      expedite(watermark);
+    }
   }
 
   /** How long there has been something to check without any pass being completed. */
@@ -105,10 +127,18 @@ public final class GroupWatchEvaluator implements WatchProgress {
   private long nextStartMillis(long watermark) {
     if (watches.isEmpty()) {
       return WatchLists.NEVER;
+    } else if (watches.stream().anyMatch(watch -> mustSettle(watch, watermark))) {
+      return retryAtMillis;
     } else if (hasCheckedAll(watermark)) {
       return Math.max(pauseUntilMillis, repeatAtMillis);
     }
     return hasCheckedAll(Math.max(0, hurryThrough)) ? pauseUntilMillis : retryAtMillis;
+  }
+
+  /** Once the forest has reached that watermark, one pass does it. */
+  private boolean mustSettle(StoredWatch watch, long reached) {
+    Long wanted = toSettle.get(watch.revision());
+    return wanted != null && wanted <= reached && !hasSettled(watch, wanted);
   }
 
   private boolean hasCheckedAll(long watermark) {
@@ -118,8 +148,14 @@ public final class GroupWatchEvaluator implements WatchProgress {
   private void start(WatchLog.View view) {
     long startedMillis = loop.nowMillis();
     lookingUp = view;
+    Set<Long> hurried =
+        watches.stream()
+            .filter(watch -> mustSettle(watch, view.watermark()))
+            .map(StoredWatch::revision)
+            .collect(Collectors.toSet());
+    toSettle.keySet().retainAll(watches.stream().map(StoredWatch::revision).toList());
     loop.when(
-        check.run(watches, view, calendar.millis()),
+        check.run(watches, watch -> !hurried.contains(watch.revision()), view, calendar.millis()),
         findings -> {
           if (lookingUp == view) {
             lookingUp = null;
@@ -137,9 +173,15 @@ public final class GroupWatchEvaluator implements WatchProgress {
   private void commit(List<Finding> findings, long startedMillis) {
     var entries = new LogEntries();
     var through = new HashMap<Long, Long>();
+    var settled = new HashMap<Long, Long>();
     for (Finding found : findings) {
       StoredWatch watch = found.watch();
       through.put(watch.revision(), found.checkedThrough());
+      settled.put(
+          watch.revision(),
+          Math.max(
+              settledThrough.getOrDefault(watch.revision(), -1L),
+              check.leftSomeOut(found) ? -1 : found.checkedThrough()));
       if (!found.news().isEmpty()
           || !found.marks().equals(watch.groupProgress().marks())
           || found.limited() != watch.groupProgress().limited()) {
@@ -164,6 +206,7 @@ public final class GroupWatchEvaluator implements WatchProgress {
         _ -> {
           committing = false;
           checkedThrough = through;
+          settledThrough = settled;
           repeatAtMillis = repeatIn == WatchLists.NEVER ? repeatIn : startedMillis + repeatIn;
           dueSinceMillis = WatchLists.NEVER;
           wake();

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +44,10 @@ public record LargeGroupCheck(GroupLookup lookup) implements GroupCheck {
 
   @Override
   public CompletableFuture<List<Finding>> run(
-      List<StoredWatch> watches, WatchLog.View view, long nowMillis) {
+      List<StoredWatch> watches,
+      Predicate<StoredWatch> mayRest,
+      WatchLog.View view,
+      long nowMillis) {
     long minSize = watches.stream().mapToLong(LargeGroupCheck::minSizeOf).min().orElseThrow();
     return lookup
         .largest(view.generation(), minSize, Watch.MAX_LARGE_GROUPS + 1)

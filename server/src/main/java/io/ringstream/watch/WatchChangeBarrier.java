@@ -82,7 +82,7 @@ public final class WatchChangeBarrier {
     Comparison change = compare(watch, generation);
     WatchLists next = change.next();
     if (!inDoubt(watch, change).isEmpty()
-        || (change.narrows() && !evaluator.hasChecked(watch, watermark))) {
+        || (change.narrows() && !evaluator.hasSettled(watch, watermark))) {
       return Optional.empty();
     } else if (next == null || change.newTargets() == null) {
       return Optional.of(List.of());
@@ -136,10 +136,10 @@ public final class WatchChangeBarrier {
   }
 
   private void awaitEvaluator(StoredWatch watch, Runnable then) {
-    if (evaluator.hasChecked(watch, watermark) || isOverdue()) {
+    if (evaluator.hasSettled(watch, watermark) || isOverdue()) {
       then.run();
     } else {
-      evaluator.expedite(watermark);
+      evaluator.settle(watch, watermark);
       loop.after(POLL_MILLIS, () -> awaitEvaluator(watch, then));
     }
   }

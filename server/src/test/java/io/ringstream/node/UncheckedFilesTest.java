@@ -64,8 +64,14 @@ class UncheckedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"shard-0/purged-files", "shard-0/links/migrated", "control/log/g/copied"})
-  void aDamagedMarkIsReported(String name) throws IOException {
+  @ValueSource(
+      strings = {
+        "shard-0/purged-files",
+        "shard-0/links/migrated",
+        "control/log/g/copied",
+        "forest/1000000000001/0/1-2.run"
+      })
+  void aDamagedMarkOrFileOfAViewIsReported(String name) throws IOException {
     Files.createDirectories(data.resolve(name).getParent());
     Files.write(data.resolve(name), new byte[40]);
 

@@ -35,7 +35,7 @@ record GroupWatchJudge(
       assertThat(alert.size()).as("the size of %s", alert).isEqualTo(members.size());
       assertThat(alert.group()).isEqualTo(oracle.idOf(members, alert.group()));
       if (watch.minSize() == null) {
-        judgeChange(alert, i == 0 ? null : alerts.get(i - 1));
+        judgeChange(alert, i == 0 ? null : alerts.get(i - 1), until);
       } else {
         judgeLarge(alert, members, alerts.subList(0, i));
       }
@@ -65,7 +65,8 @@ record GroupWatchJudge(
                     before.stream()
                         .anyMatch(at -> entry.detail().contains("watermark " + (at + 1) + " ")));
     world.happened(wasPassed ? Event.GROUP_WATCH_PASSED : Event.GROUP_WATCH_AT_SWITCH, before);
-    assertThat(wasPassed || before.stream().anyMatch(at -> hasAllAlerts(at, true)))
+    boolean mayRest = before.stream().noneMatch(at -> oracle.isWatermarkOfACut(at + 1));
+    assertThat(wasPassed || before.stream().anyMatch(at -> hasAllAlerts(at, mayRest)))
         .as("the alerts of %s at %s, before a switch", watch, before)
         .isTrue();
   }
@@ -85,7 +86,7 @@ record GroupWatchJudge(
         || (mayRest && watch.everySeconds() > 0 && !raised.isEmpty());
   }
 
-  private void judgeChange(Alert alert, Alert last) {
+  private void judgeChange(Alert alert, Alert last, long until) {
     assertThat(alert.a()).isEqualTo(watch.groupOf());
     if (last == null) {
       assertThat(alert.was()).isNull();
@@ -96,6 +97,10 @@ record GroupWatchJudge(
         .isEqualTo(new Alert.Group(last.group(), last.size()))
         .isNotEqualTo(new Alert.Group(alert.group(), alert.size()));
     assertThat(alert.watermark()).isGreaterThan(last.watermark());
+    boolean isBeingRemoved = watch.view() != null && alert.watermark() >= until;
+    if (isBeingRemoved || oracle.isAmidACut(alert.watermark())) {
+      return;
+    }
     assertThat(Duration.between(last.at(), alert.at()).abs())
         .as("the time between %s and %s", last, alert)
         .isGreaterThanOrEqualTo(Duration.ofSeconds(watch.everySeconds()));

@@ -287,6 +287,9 @@ final class Operators {
   }
 
   private void noteEnd(Job job) {
+    if (job.kind() == Job.Kind.CUT && hasEnded(job)) {
+      oracle.cutEnded(job);
+    }
     switch (job.state()) {
       case DONE -> {
         oracle.tookEffect(job, criteria.get(job.id()));

@@ -2,6 +2,9 @@ package io.ringstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.JobMatchCounts;
@@ -29,6 +32,7 @@ final class Oracle {
   private final Map<Set<String>, String> groupIds = new HashMap<>();
   private final Map<String, List<Criterion>> holdsByCut = new HashMap<>();
   private final Map<String, Effect> taggingsById = new HashMap<>();
+  private final RangeSet<Long> whileCutsRan = TreeRangeSet.create();
   private long highestSeen;
   private long highestCutSeen;
   private long highestAnswered = -1;
@@ -168,6 +172,23 @@ final class Oracle {
   private boolean isHeld(Job job, Link link) {
     return job.kind() == Job.Kind.CUT
         && holdsByCut.get(job.id()).stream().anyMatch(hold -> hold.matches().test(link));
+  }
+
+  /** A cut that is cancelled may have been about to take effect. */
+  void cutEnded(Job cut) {
+    long last = cut.state() == Job.State.DONE ? cut.watermark() - 1 : highestSeen;
+    whileCutsRan.add(Range.closed(cut.scope(), Math.max(cut.scope(), last)));
+  }
+
+  /** Whether a cut had been ordered by then, and had not ended. */
+  boolean isAmidACut(long watermark) {
+    return whileCutsRan.contains(watermark);
+  }
+
+  boolean isWatermarkOfACut(long watermark) {
+    return effectsByScope.values().stream()
+        .map(Effect::job)
+        .anyMatch(job -> job.kind() == Job.Kind.CUT && job.watermark() == watermark);
   }
 
   /** Where each job took effect. */

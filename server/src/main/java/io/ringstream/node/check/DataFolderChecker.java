@@ -207,7 +207,7 @@ public final class DataFolderChecker {
 
   private static List<Path> numbered(Path folder) throws IOException {
     return list(folder).stream()
-        .filter(path -> path.getFileName().toString().matches("\\d{1,9}"))
+        .filter(path -> path.getFileName().toString().matches("\\d{1,18}"))
         .toList();
   }
 
