@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Policy;
 import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.job.JobSizeCache;
 import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
@@ -9,6 +10,7 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobList;
 import io.ringstream.metadata.JobRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,9 +24,8 @@ import java.util.function.IntPredicate;
  * once the nodes have them on disk.
  */
 final class ArchiveRetention {
-  // A backup or a cursor reads at an older watermark, and needs the jobs that have come since. A
-  // cut ends those reads anyway, so the metadata keeps only jobs after the last one, and at most
-  // this many.
+  // A backup, a cursor or a count reads at an older watermark, and needs the jobs that have come
+  // since. The metadata keeps at most this many for them.
   static final int KEPT_JOBS = 128;
   private static final long KEPT_BYTES = 256 << 10;
 
@@ -87,18 +88,28 @@ final class ArchiveRetention {
     if (safe <= metadata.jobs().retired()) {
       return;
     }
-    List<JobRecord> recent =
-        metadata
-            .jobs()
-            .between(
-                Math.max(metadata.jobs().retired(), metadata.jobs().lastPurgedCut()),
-                metadata.jobs().settled());
+    List<JobRecord> recent = metadata.jobs().between(needless(metadata), metadata.jobs().settled());
     int fitting = JobRecord.asManyAsFit(recent.reversed(), KEPT_BYTES, weights::bytes).size();
     int through = Math.min(safe, metadata.jobs().settled() - Math.min(fitting, KEPT_JOBS));
     if (through > metadata.jobs().retired()) {
       pendingState.revise(metadata.retiring(through));
       weights.forget(through);
     }
+  }
+
+  /**
+   * How many of the first jobs no reader needs. Most cuts end the reads before them, but aging's
+   * count goes on, and must know how many links they have dropped.
+   */
+  private static int needless(ClusterMetadata metadata) {
+    JobList jobs = metadata.jobs();
+    boolean ages =
+        metadata.retention().policies().values().stream()
+            .anyMatch(stored -> stored.policy() instanceof Policy.Aging);
+    return jobs.between(0, ages ? 0 : jobs.lastPurgedCut()).stream()
+        .filter(JobRecord::endsEarlierReads)
+        .mapToInt(JobRecord::number)
+        .reduce(jobs.retired(), Math::max);
   }
 
   private PullHistory savedBy(int node) {

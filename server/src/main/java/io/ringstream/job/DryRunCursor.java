@@ -5,7 +5,7 @@ import io.ringstream.api.Job;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.ShardGaps;
+import io.ringstream.metadata.VanishedLinks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.shard.protocol.MatchTally;
 import java.util.ArrayList;
@@ -51,8 +51,7 @@ record DryRunCursor(
    * @param metadata at least as new as {@code present}
    */
   DryRunCursor resumedAt(ReadResponse present, ClusterMetadata metadata, boolean readsTags) {
-    if (metadata.jobs().cutAfter(watermark).isPresent()
-        || ShardGaps.anyAfter(metadata, watermark)
+    if (VanishedLinks.anyAfter(metadata, watermark)
         || (isComplete() && readsTags && hasLaterTagging(metadata))) {
       return empty(nowMillis, holdsHash).extendedTo(present);
     }

@@ -12,7 +12,7 @@ import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.ShardGaps;
+import io.ringstream.metadata.VanishedLinks;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
@@ -106,8 +106,7 @@ final class TaggingCounter {
     CompletableFuture<Count> earlier =
         reached != null
                 && reached.tagging().number() == tagging.number()
-                && metadata.jobs().cutAfter(reached.at().watermark()).isEmpty()
-                && !ShardGaps.anyAfter(metadata, reached.at().watermark())
+                && !VanishedLinks.anyAfter(metadata, reached.at().watermark())
             ? completedFuture(reached)
             : links.readPresent().thenApply(present -> Count.empty(tagging, present));
     loop.when(earlier.thenCompose(this::takeTurn), this::report, _ -> isBusy = false);

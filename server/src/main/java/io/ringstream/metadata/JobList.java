@@ -1,6 +1,5 @@
 package io.ringstream.metadata;
 
-import io.ringstream.api.Job;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.List;
 import java.util.Optional;
@@ -69,16 +68,16 @@ public record JobList(
   }
 
   /**
-   * The first cut that took effect after that watermark. A replica purges only cuts that its
-   * metadata has as done, so whoever has read links for that watermark asks this afterwards. A
-   * retired job of any kind counts as a cut, because links can no longer be read as they were
-   * before it.
+   * The first cut after that watermark that {@linkplain JobRecord#endsEarlierReads ends reads} at
+   * it. A replica purges only cuts that its metadata has as done, so whoever has read links for
+   * that watermark asks this afterwards. A retired job of any kind counts as a cut, because links
+   * can no longer be read as they were before it.
    */
   public Optional<JobRecord> cutAfter(long watermark) {
     return all.stream()
         .filter(
             job ->
-                (job.kind() == Job.Kind.CUT || job.number() <= retired)
+                (job.endsEarlierReads() || job.number() <= retired)
                     && job.state() instanceof JobRecord.Done done
                     && done.watermark() > watermark)
         .findFirst();

@@ -109,7 +109,8 @@ public record JobQueue(ClusterMetadata metadata) {
     JobRecord first = shared.getFirst();
     // An earlier cut that drops links cancels aging's cut, so that one waits for the count.
     boolean mayBecomeNeedless =
-        isAging(job) && shared.stream().anyMatch(earlier -> earlier.kind() == Job.Kind.CUT);
+        agingOf(job).isPresent()
+            && shared.stream().anyMatch(earlier -> earlier.kind() == Job.Kind.CUT);
     return onlyRemovesLinks(first)
         && onlyRemovesLinks(job)
         && job.state().equals(first.state())
@@ -124,10 +125,14 @@ public record JobQueue(ClusterMetadata metadata) {
     return job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.MUTE;
   }
 
-  private boolean isAging(JobRecord job) {
+  /** The aging policy that has ordered that job, if one has. */
+  public Optional<Policy.Aging> agingOf(JobRecord job) {
     return metadata.retention().policies().entrySet().stream()
-        .filter(policy -> policy.getValue().policy() instanceof Policy.Aging)
-        .anyMatch(policy -> StoredPolicy.author(policy.getKey()).equals(job.spec().by()));
+        .filter(policy -> StoredPolicy.author(policy.getKey()).equals(job.spec().by()))
+        .map(policy -> policy.getValue().policy())
+        .filter(Policy.Aging.class::isInstance)
+        .map(Policy.Aging.class::cast)
+        .findFirst();
   }
 
   private Stream<JobRecord> unfinished() {

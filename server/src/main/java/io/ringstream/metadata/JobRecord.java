@@ -3,6 +3,7 @@ package io.ringstream.metadata;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.Job;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.Formula;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,24 @@ public record JobRecord(
 
   public boolean hasEnded() {
     return !(state instanceof Queued || state instanceof Running);
+  }
+
+  /** Whether it is a cut that is known to have dropped no link. */
+  public boolean droppedNothing() {
+    return kind() == Job.Kind.CUT
+        && state instanceof Done done
+        && done.counts() != null
+        && done.dropped() == 0;
+  }
+
+  /**
+   * Whether it is a cut that is done, and ends all reads at earlier watermarks. One that found
+   * nothing to drop ends none. A cut of {@code false} does, since it is ordered as a repair.
+   */
+  public boolean endsEarlierReads() {
+    return kind() == Job.Kind.CUT
+        && state instanceof Done
+        && (!droppedNothing() || spec.formula().equals(new Formula.Constant(false)));
   }
 
   public boolean awaitsPurge() {

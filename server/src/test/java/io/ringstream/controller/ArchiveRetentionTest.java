@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
@@ -17,23 +18,32 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.metadata.VanishedLinks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
 import io.ringstream.service.Author;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller's state machine, and the histories of three nodes. */
 class ArchiveRetentionTest {
@@ -118,11 +128,61 @@ class ArchiveRetentionTest {
     assertThat(retention.pull(machine.state(), new PullHistory(2, 0, 0)).needsPeer()).isTrue();
   }
 
+  @Test
+  void cutsThatDropNothingEndNoRead() {
+    carryOut(Job.Kind.CUT, "weekly");
+    long watermark = machine.state().ledger().watermark();
+    for (int number = 1; number <= 10; number++) {
+      carryOut(Job.Kind.CUT, "hourly" + number, 0, JobMatchCounts.NONE);
+    }
+
+    copyAndReconcile(0, 1, 2);
+
+    assertThat(metadata().jobs().retired()).isEqualTo(1);
+    assertThat(VanishedLinks.anyAfter(metadata(), watermark)).isFalse();
+    assertThat(metadata().jobs().inEffectAt(watermark)).isEqualTo(1);
+    assertThat(VanishedLinks.anyAfter(metadata(), watermark - 1)).isTrue();
+  }
+
+  /** Aging may take a count for unknown, but never for less than it is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLinksThatHaveGoneSinceAnyWatermarkAreNeverUndercounted(boolean ages) {
+    var aging = new StoredPolicy(new Policy.Aging(50, List.of(), 60L), "desk", 0, 0);
+    commit(
+        next ->
+            next.revise(next.metadata().withPolicies(ages ? Map.of("quota", aging) : Map.of())));
+    var random = new SplittableRandom(1);
+    var droppedAt = new TreeMap<Long, Long>();
+    for (int number = 1; number <= 3 * ArchiveRetention.KEPT_JOBS; number++) {
+      boolean cuts = random.nextInt(4) > 0;
+      long dropped = cuts ? random.nextInt(3) * random.nextLong(1_000) : 0;
+      carryOut(cuts ? Job.Kind.CUT : Job.Kind.TAGGING, "j" + number, dropped, JobMatchCounts.NONE);
+      droppedAt.put(machine.state().ledger().watermark(), dropped);
+      if (random.nextInt(4) == 0) {
+        copyAndReconcile(0, 1, 2);
+      }
+      long since = random.nextLong(machine.state().ledger().watermark());
+      Collection<Long> later = droppedAt.tailMap(since, false).values();
+      long gone = later.stream().mapToLong(Long::longValue).sum();
+      boolean isKnown = ages && later.size() <= ArchiveRetention.KEPT_JOBS;
+      assertThat(VanishedLinks.countAfter(metadata(), since))
+          .isIn(gone, isKnown ? gone : VanishedLinks.UNKNOWN);
+    }
+    assertThat(metadata().jobs().retired()).isGreaterThan(ArchiveRetention.KEPT_JOBS);
+  }
+
   private void carryOut(Job.Kind kind, String id) {
+    carryOut(kind, id, 0, null);
+  }
+
+  private void carryOut(Job.Kind kind, String id, long dropped, @Nullable JobMatchCounts counts) {
     commit(pendingState -> reconciler.place(pendingState, place(kind, id, "true")));
     commit(
         pendingState -> {
-          var done = new JobRecord.Done(pendingState.nextWatermark(), 0, 0, kind == Job.Kind.CUT);
+          var done =
+              new JobRecord.Done(
+                  pendingState.nextWatermark(), dropped, 0, kind == Job.Kind.CUT, counts);
           JobScheduler.end(
               pendingState, pendingState.metadata().jobs().current().orElseThrow(), done);
         });

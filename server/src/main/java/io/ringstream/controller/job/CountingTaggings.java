@@ -8,7 +8,7 @@ import io.ringstream.metadata.JobProgress;
 import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobStep;
-import io.ringstream.metadata.ShardGaps;
+import io.ringstream.metadata.VanishedLinks;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,7 @@ final class CountingTaggings {
     JobRecord tagging = new JobQueue(metadata).nextToCount().orElse(null);
     if (tagging == null
         || tagging.number() != report.tagging()
-        || metadata.jobs().cutAfter(report.watermark()).isPresent()
-        || ShardGaps.anyAfter(metadata, report.watermark())) {
+        || VanishedLinks.anyAfter(metadata, report.watermark())) {
       return;
     }
     rate =

@@ -13,9 +13,10 @@ import io.ringstream.metadata.LaterTaggings;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.TagEffect;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ final class CutDelays {
           throw refusal(cut, tagging, "has already been delayed once for a tagging");
         } else if (later.taggings().size() > MAX_HEEDED) {
           throw refusal(cut, tagging, "heeds " + MAX_HEEDED + " later taggings already");
+        } else if (readsMissingTag(before, cut, later)) {
+          throw refusal(cut, tagging, "heeds an abandoned tagging whose tag this one reads");
         }
         metadata = withoutBuildsOf(cut, metadata.with(cut.with(cut.spec().heeding(later))));
       }
@@ -69,19 +72,46 @@ final class CutDelays {
                             .formatted(tagging.spec().id())));
   }
 
-  /** Those that may protect links from the cut, and those whose tags one of these reads. */
+  /**
+   * Those that may protect links from the cut, and those whose tags one of these reads. A tagging
+   * that is heeded stays so, also if it has been cancelled or has failed.
+   */
   private static List<LaterTaggings.Tagging> toHeed(ClusterMetadata metadata, JobRecord cut) {
-    var heeded = new ArrayList<LaterTaggings.Tagging>();
+    var heeded = new TreeMap<Integer, LaterTaggings.Tagging>();
+    cut.spec().heeded().taggings().forEach(tagging -> heeded.put(tagging.number(), tagging));
     for (JobRecord job : new JobQueue(metadata).taggingsAfter(cut).reversed()) {
       String tag = requireNonNull(job.spec().tag());
-      if (cut.spec().heeded().contains(job.number())
-          || protects(job, cut)
-          || heeded.stream().anyMatch(later -> LinkPredicate.mayDependOnTag(later.where(), tag))) {
-        heeded.addFirst(
+      if (protects(job, cut) || isReadBy(heeded.tailMap(job.number(), false).values(), tag)) {
+        heeded.put(
+            job.number(),
             new LaterTaggings.Tagging(job.number(), job.spec().id(), tag, job.spec().formula()));
       }
     }
-    return List.copyOf(heeded);
+    return List.copyOf(heeded.values());
+  }
+
+  /**
+   * Whether the cut would misjudge which links a newly heeded tagging selects, because it counts on
+   * another tag that was never added.
+   */
+  private static boolean readsMissingTag(
+      ClusterMetadata metadata, JobRecord cut, LaterTaggings later) {
+    List<Integer> standing =
+        new JobQueue(metadata).taggingsAfter(cut).stream().map(JobRecord::number).toList();
+    return later.taggings().stream()
+        .filter(ended -> !standing.contains(ended.number()))
+        .anyMatch(
+            ended ->
+                isReadBy(
+                    later.taggings().stream()
+                        .filter(it -> !cut.spec().heeded().contains(it.number()))
+                        .filter(it -> it.number() > ended.number() && !it.tag().equals(ended.tag()))
+                        .toList(),
+                    ended.tag()));
+  }
+
+  private static boolean isReadBy(Collection<LaterTaggings.Tagging> taggings, String tag) {
+    return taggings.stream().anyMatch(later -> LinkPredicate.mayDependOnTag(later.where(), tag));
   }
 
   private static boolean protects(JobRecord tagging, JobRecord cut) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +154,21 @@ final class JobBuilds {
                     .or(() -> CutDelays.failure(pendingState.metadata(), job))
                     .map(outcome -> new SwitchState.Failing(job, outcome))
                     .stream())
-        .findFirst();
+        .findFirst()
+        .or(() -> outdatedAging(pendingState.metadata(), work, counts));
+  }
+
+  /** A flood that is cut just after aging has ordered its cut would cost its token's real links. */
+  private static Optional<SwitchState.Failing> outdatedAging(
+      ClusterMetadata metadata, JobWork.NewGeneration work, JobMatchCounts counts) {
+    ToLongFunction<JobRecord> dropped =
+        job -> job.kind() == Job.Kind.CUT ? counts.of(job, work.building()).dropped() : 0;
+    long inAll = work.jobs().stream().mapToLong(dropped).sum();
+    return work.jobs().stream()
+        .filter(
+            job -> PolicyUpdater.isOutdatedAging(metadata, job, inAll - dropped.applyAsLong(job)))
+        .findFirst()
+        .map(job -> new SwitchState.Failing(job, new JobRecord.Cancelled()));
   }
 
   private static boolean hasPassedTheScopes(

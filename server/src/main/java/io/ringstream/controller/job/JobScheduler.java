@@ -214,6 +214,7 @@ public final class JobScheduler {
   /** Starts jobs, and takes those that have a build one step on. */
   public void reconcile(NextControllerState pendingState, WatchGate watches) {
     markPurged(pendingState);
+    PolicyUpdater.cancelOutdatedAging(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
     diskPressure.observe(metadata);
     if (metadata.jobs().current().isPresent()

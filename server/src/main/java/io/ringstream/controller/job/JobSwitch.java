@@ -85,19 +85,17 @@ public final class JobSwitch {
     long floor = pendingState.switchWatermark(work.building());
     long watermark = floor;
     long kept = work.links();
-    long droppedInAll = 0;
     ClusterMetadata metadata = pendingState.metadata();
     for (JobRecord job : work.jobs().reversed()) {
       JobMatchCounts counts = work.counts().of(job, work.building());
       long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
       JobRecord done = job.in(new Done(watermark--, dropped, kept, false, counts));
       metadata = metadata.with(done);
-      droppedInAll += dropped;
       kept += dropped;
     }
     pendingState.revise(metadata.withGenerations(work.building().withFloor(floor), null));
     views.takeEffect(pendingState, work.jobs(), floor);
-    PolicyUpdater.cancelAging(pendingState, droppedInAll);
+    PolicyUpdater.cancelOutdatedAging(pendingState);
   }
 
   /** No answer, not even a stale one, may be from before a cut that is done. */

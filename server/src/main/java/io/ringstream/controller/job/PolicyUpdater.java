@@ -1,5 +1,6 @@
 package io.ringstream.controller.job;
 
+import com.google.common.math.LongMath;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
@@ -7,9 +8,11 @@ import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
+import io.ringstream.metadata.VanishedLinks;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -91,28 +94,35 @@ public final class PolicyUpdater {
       throw Refusal.unavailable("The policy has been changed or removed.");
     }
     if (decision.policy().policy() instanceof Policy.Aging aging
-        && metadata.jobs().all().stream()
-            .anyMatch(
-                cut ->
-                    cut.state() instanceof JobRecord.Done done
-                        && done.watermark() > decision.watermark()
-                        && outdatesCount(aging, done.dropped()))) {
+        && outdatesCount(aging, VanishedLinks.countAfter(metadata, decision.watermark()))) {
       throw Refusal.unavailable("Another cut has dropped links that it had counted.");
     }
   }
 
-  /** Another cut has dropped that many links, so aging may have to count again. */
-  static void cancelAging(NextControllerState pendingState, long dropped) {
-    pendingState
-        .metadata()
-        .retention()
-        .policies()
-        .forEach(
-            (name, stored) -> {
-              if (stored.policy() instanceof Policy.Aging aging && outdatesCount(aging, dropped)) {
-                cancelCuts(pendingState, name);
-              }
-            });
+  /** Cancels aging's cuts if many links have gone since they were ordered. It then counts again. */
+  static void cancelOutdatedAging(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    new JobQueue(metadata)
+        .unfinishedCuts().stream()
+            .filter(cut -> isOutdatedAging(metadata, cut, 0))
+            .forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled()));
+  }
+
+  /**
+   * Whether that job is a cut of aging that must not take effect.
+   *
+   * @param droppedBeside by the cuts that would take effect together with it
+   */
+  static boolean isOutdatedAging(ClusterMetadata metadata, JobRecord job, long droppedBeside) {
+    return new JobQueue(metadata)
+        .agingOf(job)
+        .filter(
+            aging ->
+                outdatesCount(
+                    aging,
+                    LongMath.saturatedAdd(
+                        VanishedLinks.countAfter(metadata, job.scope()), droppedBeside)))
+        .isPresent();
   }
 
   /** They may be the very links that put a sender over its quota. */

@@ -11,7 +11,7 @@ import java.util.List;
  */
 public sealed interface SwitchState {
   /** That job ends without effect in this round. Any others start again without it. */
-  record Failing(JobRecord job, JobRecord.Failed outcome) implements SwitchState {}
+  record Failing(JobRecord job, JobRecord.State outcome) implements SwitchState {}
 
   /** The new generation has yet to catch up, or the count of the links is not final. */
   record Working() implements SwitchState {}

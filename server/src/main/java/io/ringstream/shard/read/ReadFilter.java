@@ -71,13 +71,8 @@ public final class ReadFilter {
       int number, JobSpec spec, LinkPredicate predicate, CutSparing sparing, long end) {
     static Rule of(JobRecord job, int shard) {
       // The purge of a cut that dropped nothing still erases the log and what was set aside.
-      boolean droppedNothing =
-          job.kind() == Job.Kind.CUT
-              && job.state() instanceof JobRecord.Done done
-              && done.counts() != null
-              && done.dropped() == 0;
       JobSpec spec =
-          droppedNothing ? job.spec().withFormula(new Formula.Constant(false)) : job.spec();
+          job.droppedNothing() ? job.spec().withFormula(new Formula.Constant(false)) : job.spec();
       var predicate = LinkPredicate.of(spec.formula());
       return new Rule(
           job.number(), spec, predicate, new CutSparing(spec, predicate), job.end(shard));

@@ -73,6 +73,28 @@ class CutDelaysTest extends JobQueueFixture {
   }
 
   @Test
+  void aSecondTaggingDoesNotMakeACutForgetACancelledOne() {
+    place(cut("weekly", UNLESS_CASE));
+    tag("first", "case", "dst == 'b'");
+    withdraw(Job.Kind.TAGGING, "first", ADMIN);
+
+    tag("second", "case", "dst == 'c' && !('case' in tags)");
+
+    assertThat(heededBy("weekly")).containsExactly("first", "second");
+  }
+
+  @Test
+  void aTaggingIsRefusedIfTheCutWouldJudgeItByATagThatWasNeverAdded() {
+    place(cut("weekly", UNLESS_CASE));
+    tag("suspects", "suspect", "dst == 'b'");
+    tag("first", "case", "'suspect' in tags");
+    withdraw(Job.Kind.TAGGING, "suspects", ADMIN);
+
+    assertThatThrownBy(() -> tag("second", "case", "!('suspect' in tags)"))
+        .hasMessageContainingAll("weekly", "abandoned tagging");
+  }
+
+  @Test
   void beforeTheUpgradeIsFinalizedSuchATaggingIsRefused() {
     commit(next -> next.revise(next.metadata().withFeatureLevel(FeatureLevels.SECOND)));
     place(cut("weekly", UNLESS_CASE));

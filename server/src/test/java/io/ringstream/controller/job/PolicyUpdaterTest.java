@@ -3,6 +3,7 @@ package io.ringstream.controller.job;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
@@ -96,6 +97,32 @@ class PolicyUpdaterTest extends JobQueueFixture {
     assertThatThrownBy(this::order).hasMessageContaining("had counted");
   }
 
+  @Test
+  void agingOrdersNothingIfTheCutsSinceItCountedAreForgotten() {
+    place(cut("flood", "true"));
+    finishRunningCut(900);
+    place(cut("typo", "true"));
+    finishRunningCut(0);
+    commit(next -> next.revise(next.metadata().retiring(2)));
+    assertThat(state().metadata().jobs().all()).hasSize(1);
+
+    assertThatThrownBy(this::order).hasMessageContaining("had counted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void smallCutsDuringACountAddUp(int cuts) {
+    set(new Policy.Aging(10_000, List.of(), 3600L));
+    decision =
+        new PolicyDecision("safety", state().metadata().retention().policies().get("safety"), 0);
+    for (int i = 0; i < cuts; i++) {
+      place(cut("small" + i, "true"));
+      finishRunningCut(6);
+    }
+
+    assertThat(catchThrowable(this::order) == null).isEqualTo(cuts == 1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 900})
   void aCutThatMakesRoomCancelsTheAgingBehindIt(long dropped) {
@@ -105,6 +132,18 @@ class PolicyUpdaterTest extends JobQueueFixture {
     finishRunningCut(dropped);
 
     assertThat(job("safety~1").hasEnded()).isEqualTo(dropped > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 900})
+  void aCutThatMakesRoomCancelsTheAgingThatSharesItsBuild(long dropped) {
+    order();
+    place(cut("flood", "true"));
+
+    finishBuild(new JobMatchCounts(dropped, 0, 0).plus(new JobMatchCounts(50, 0, 0).asEarlier(1)));
+
+    assertThat(job("safety~1").state())
+        .isInstanceOf(dropped > 0 ? JobRecord.Cancelled.class : JobRecord.Done.class);
   }
 
   @Test
@@ -144,22 +183,21 @@ class PolicyUpdaterTest extends JobQueueFixture {
   }
 
   private void finishRunningCut(long dropped) {
+    String id = state().metadata().jobs().current().orElseThrow().spec().id();
+    finishBuild(new JobMatchCounts(dropped, 0, 0));
+    assertThat(job(id).state()).isInstanceOf(JobRecord.Done.class);
+  }
+
+  private void finishBuild(JobMatchCounts counts) {
     reconcile();
     ForestGeneration building = requireNonNull(state().metadata().forests().building());
     long watermark = state().ledger().watermark();
     var end =
-        new RingCheckpoint(
-            watermark,
-            new long[2],
-            100,
-            new JobMatchCounts(dropped, 0, 0),
-            ForestTotals.EMPTY,
-            List.of());
+        new RingCheckpoint(watermark, new long[2], 100, counts, ForestTotals.EMPTY, List.of());
     commit(next -> next.save(building, end));
     ring.committed(state());
     ring.heard(building.ringEpochId(), end, watermark);
     reconcile();
-    assertThat(job("flood").state()).isInstanceOf(JobRecord.Done.class);
   }
 
   private void order() {
