@@ -68,16 +68,25 @@ public record JobList(
   }
 
   /**
-   * The first cut after that watermark that {@linkplain JobRecord#endsEarlierReads ends reads} at
-   * it. A replica purges only cuts that its metadata has as done, so whoever has read links for
-   * that watermark asks this afterwards. A retired job of any kind counts as a cut, because links
-   * can no longer be read as they were before it.
+   * The first cut that took effect after that watermark. No answer may be from before one, even if
+   * it dropped nothing. A replica purges only cuts that its metadata has as done, so whoever has read
+   * links for that watermark asks this afterwards. A retired job of any kind counts as a cut, because
+   * links can no longer be read as they were before it.
    */
   public Optional<JobRecord> cutAfter(long watermark) {
+    return firstAfter(watermark, job -> job.kind() == Job.Kind.CUT);
+  }
+
+  /** The same for a count or a copy of the links, which a cut that dropped nothing leaves true. */
+  public Optional<JobRecord> dropAfter(long watermark) {
+    return firstAfter(watermark, JobRecord::endsEarlierReads);
+  }
+
+  private Optional<JobRecord> firstAfter(long watermark, Predicate<JobRecord> matters) {
     return all.stream()
         .filter(
             job ->
-                (job.endsEarlierReads() || job.number() <= retired)
+                (matters.test(job) || job.number() <= retired)
                     && job.state() instanceof JobRecord.Done done
                     && done.watermark() > watermark)
         .findFirst();

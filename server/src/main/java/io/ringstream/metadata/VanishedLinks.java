@@ -12,7 +12,7 @@ public final class VanishedLinks {
 
   /** Whether the links can no longer be read as they were at that watermark. */
   public static boolean anyAfter(ClusterMetadata metadata, long watermark) {
-    return metadata.jobs().cutAfter(watermark).isPresent()
+    return metadata.jobs().dropAfter(watermark).isPresent()
         || ShardGaps.anyAfter(metadata, watermark);
   }
 

@@ -50,7 +50,7 @@ record BackupReader(
   /** For a copy through the command, which every later cut overtakes. */
   Exported export(Export request) {
     Read read = read(request, PAGE_LINKS);
-    Optional<JobRecord> cut = metadataCache.metadata().jobs().cutAfter(request.watermark());
+    Optional<JobRecord> cut = metadataCache.metadata().jobs().dropAfter(request.watermark());
     if (cut.isPresent()) {
       throw overtakenBy(cut.get());
     }
@@ -151,7 +151,7 @@ record BackupReader(
       throw new Refusal(
           Code.CONFLICT, "Lost links were given up since this backup began: make it again.");
     }
-    JobRecord cut = metadataCache.metadata().jobs().cutAfter(watermark).orElse(null);
+    JobRecord cut = metadataCache.metadata().jobs().dropAfter(watermark).orElse(null);
     if (cut != null && cut.number() <= metadataCache.metadata().purgeableJobs()) {
       throw overtakenBy(cut);
     }

@@ -313,7 +313,7 @@ public final class ShardReadService {
               // The controller refuses aging's cut if another one has dropped many links since it
               // counted.
               if (!request.countsBySender()
-                  && metadataCache.metadata().jobs().cutAfter(request.watermark()).isPresent()) {
+                  && metadataCache.metadata().jobs().dropAfter(request.watermark()).isPresent()) {
                 throw RpcException.declined("a cut has taken effect meanwhile");
               }
               if (positionsRead < request.earlier().to()) {
