@@ -2274,6 +2274,7 @@ paths:
       summary: Have the nodes write every entity's group to a store
       description: |
         The files go to the folder `id` in the store, and `manifest.json` comes last. The same request again returns the same export.
+        If that has ended, it is `running` while the cluster looks at the folder again, and is written anew if its manifest is gone.
         Exports run one at a time, and ten may be unfinished.
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -2360,7 +2361,7 @@ paths:
       parameters:
         - name: after
           in: query
-          description: Only steps that end above this watermark. Pass the `watermark` of the page before.
+          description: Only steps that end above this watermark. Pass the `watermark` of the page before. One that the cluster has not reached gets 422.
           schema: {type: integer, minimum: 0, default: 0}
         - name: min_size
           in: query
@@ -2393,7 +2394,7 @@ paths:
       summary: The links that follow an export
       description: |
         Join them into the export's groups. After a page with a `watermark`, you have exactly the groups at that watermark.
-        After a cut, a mute or its lifting, the cursor gets 409 `cursor_expired`. In a view it also does after a tagging or a refresh.
+        After a cut that drops links, a mute or its lifting, or an accepted gap, the cursor gets 409 `cursor_expired`. In a view it also does after a tagging or a refresh.
       parameters:
         - name: cursor
           in: query

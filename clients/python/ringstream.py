@@ -324,7 +324,10 @@ class Client:
 
     def search(self, pattern, *, frame=False, **options):
         """Names by their beginning, by "*.example.com", or by "10.1.2.0/24". Look at "complete"."""
-        return _rows(self.ask("search", q=pattern, **options), "entities", frame, ("entity",))
+        found = self.ask("search", q=pattern, **options)
+        if not found["entities"] and (meant := self._meant_by(pattern, options.get("view"))):
+            warnings.warn(UnknownEntity(pattern, meant, options.get("view")), stacklevel=2)
+        return _rows(found, "entities", frame, ("entity",))
 
     def hubs(self, *, frame=False, **options):
         """The entities with most distinct neighbours."""
@@ -424,7 +427,9 @@ class Client:
         return self._write("exports", id, {"to": to, "format": format} | ({"view": view} if view else {}), wait)
 
     def exports(self) -> "list[dict]":
-        return self._call("GET", "/v1/exports")["exports"]
+        exports = self._call("GET", "/v1/exports")["exports"]
+        self._see(max(map(_watermark_of, exports), default=0))
+        return exports
 
     def delete_export(self, id: str) -> None:
         """Cancels an export, or takes it off the list. Its files stay."""
@@ -595,11 +600,7 @@ class Client:
         The same call again changes nothing.
         """
         lists = {"a": _names(a), "b": None if b is None else _names(b)}
-        bare = [name for name in lists["a"] + (lists["b"] or []) if not _PREFIXED.match(name)]
-        bare = [name for name in bare if not re.search(r"^\*\.|/\d{1,3}$", name)]
-        if bare:
-            hint = "a prefix such as host: or domain:, which names from logs always have."
-            warnings.warn(f"{len(bare)} of the names, such as {bare[0]!r}, lack {hint}", stacklevel=2)
+        _warn_of_bare(lists["a"] + (lists["b"] or []))
         options = {
             "format": format,
             "view": view,
@@ -631,6 +632,7 @@ class Client:
         (default 60). With `min_size`, it alerts once for each group of at least that size.
         The other arguments are those of `watch`.
         """
+        _warn_of_bare([group_of] if group_of else [])
         rule = {"group_of": group_of, "min_size": min_size, "every_seconds": every_seconds}
         hook = {"webhook": webhook, "authorization": authorization, "format": format}
         return self._set_watch(id, {**rule, **hook, "view": view, "owner": owner}, verbatim)
@@ -763,11 +765,13 @@ class Client:
 
     def _warn_of(self, unknown, view: "str | None"):
         for name in unknown:
-            try:
-                meant = self.suggestions(name, view=view)
-            except Refusal:
-                meant = []  # The answer stands without a suggestion.
-            warnings.warn(UnknownEntity(name, meant, view), stacklevel=4)
+            warnings.warn(UnknownEntity(name, self._meant_by(name, view), view), stacklevel=4)
+
+    def _meant_by(self, name: str, view: "str | None") -> "list[str]":
+        try:
+            return list(self.suggestions(name, view=view))
+        except Refusal:
+            return []  # The answer stands without a suggestion.
 
     def _make_locks(self):
         self._sending = threading.Lock()
@@ -996,6 +1000,13 @@ class _Nodes:
 
 def _unavailable(url, why, retry_after=0):
     return 503, retry_after, {"code": "unavailable", "detail": f"{url.geturl()}: {why}"}
+
+
+def _warn_of_bare(names: "list[str]") -> None:
+    bare = [name for name in names if not _PREFIXED.match(name) and not re.search(r"^\*\.|/\d{1,3}$", name)]
+    if bare:
+        hint = "a prefix such as host: or domain:, which names from logs always have."
+        warnings.warn(f"{len(bare)} of the names, such as {bare[0]!r}, lack {hint}", stacklevel=3)
 
 
 def _watermark_of(reply):

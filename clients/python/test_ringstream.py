@@ -214,7 +214,8 @@ class ClientTest(unittest.TestCase):
         merged = next(group for group in groups if group["group"] in was and group["size"] == 4)
         self.assertEqual({each["group"] for each in merged["was"]}, was)
         self.assertEqual([(link["src"], link["dst"]) for link in merged["links"]], [(b, c)])
-        self.assertEqual(list(self.client.changes(10**12)), [])
+        with self.assertRaisesRegex(Refusal, "never had the watermark"):
+            list(self.client.changes(10**12))
         self.assertLess(self.client.watermark, 10**12)
 
     def test_a_policy_is_set_and_removed(self):
@@ -238,6 +239,8 @@ class ClientTest(unittest.TestCase):
         self.client.send_body(record, "zeek", site="oslo")
 
         self.assertEqual(self.client.suggestions("10.77.0.5"), ["host:oslo/10.77.0.5"])
+        with self.assertWarnsRegex(UnknownEntity, "host:oslo/10.77.0.5"):
+            self.client.search("10.77.0.5")
 
     def test_a_path_has_the_time_and_labels_that_were_sent(self):
         noon = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.timezone.utc)
@@ -418,6 +421,9 @@ class ClientTest(unittest.TestCase):
                 list(listing(bare))
         with self.assertWarnsRegex(UserWarning, "lack a prefix"):
             self.client.watch(bare, self.hub, bare)
+        with self.assertWarnsRegex(UserWarning, "lack a prefix"):
+            self.client.watch_groups(bare + "-group", group_of=bare)
+        self.client.unwatch(bare + "-group")
 
     def test_a_frame_holds_a_time_of_any_year(self):
         self.client.send([{"src": self.hub, "dst": self.hub, "time": "1601-01-01T00:00:00Z"}])

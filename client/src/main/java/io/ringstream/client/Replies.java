@@ -11,6 +11,7 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Changes;
 import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
+import io.ringstream.api.GraphExport;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.api.NewLinks;
@@ -96,6 +97,9 @@ final class Replies {
       // Its own watermark may only repeat what the caller passed.
       case Changes page -> page.steps().stream().mapToLong(Changes.Step::to).max().orElse(0);
       case NewLinks page -> Objects.requireNonNullElse(page.watermark(), 0L);
+      case GraphExport export -> Objects.requireNonNullElse(export.watermark(), 0L);
+      case GraphExport.Listing all ->
+          all.exports().stream().mapToLong(Replies::watermarkOf).max().orElse(0);
       default -> 0;
     };
   }

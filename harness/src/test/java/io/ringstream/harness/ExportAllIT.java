@@ -9,6 +9,7 @@ import com.google.common.graph.MutableGraph;
 import com.google.common.hash.Hashing;
 import io.ringstream.api.Answer;
 import io.ringstream.api.GraphExport;
+import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.api.NewLinks;
@@ -18,6 +19,7 @@ import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
+import io.ringstream.platform.disk.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -136,6 +138,9 @@ class ExportAllIT {
     run("tag seen --where src=='c'");
     assertThat(linksAfter(main.cursor(), null).status()).isEqualTo(200);
     assertThat(linksAfter(ended("odd").cursor(), "odd").code()).isEqualTo("cursor_expired");
+    cluster.client().jobCut("typo", "src == 'nobody'");
+    cluster.client().awaitCut("typo", Job::purged);
+    assertThat(linksAfter(main.cursor(), null).status()).isEqualTo(200);
     run("cut --where src=='c' --yes");
     run("tag later --where src=='e'");
     assertThat(linksAfter(main.cursor(), null).code()).isEqualTo("cursor_expired");
@@ -158,6 +163,36 @@ class ExportAllIT {
     assertThat(command("export --all --to file://" + store + "/no/such").output())
         .contains("There is no folder");
     assertThat(store.resolve("e/manifest.json")).exists();
+  }
+
+  @Test
+  void anOrderThatIsRepeatedLooksAtTheStoreAgain() throws Exception {
+    cluster = clusters.start(ClusterSpec.ofNodes(1));
+    String export = "export --all --id latest --to file://" + store;
+    run(export);
+    GraphExport empty = ended("latest");
+    assertThat(rows(empty)).isEmpty();
+    try (Stream<Path> files = Files.walk(store)) {
+      assertThat(files.filter(it -> it.toString().endsWith(".parquet"))).hasSize(1);
+    }
+    save(100, 100);
+    run(export);
+    assertThat(ended("latest")).isEqualTo(empty);
+
+    DurableFiles.deleteTree(store.resolve("latest"));
+    run(export);
+    requireGroupsOf(links(0, Long.MAX_VALUE), rows(ended("latest")));
+
+    run("cut --where sensor=='s0' --yes");
+    assertThat(command(export).output()).contains("another export in latest/");
+  }
+
+  @Test
+  void aSearchForAnAddressNamesItsHostsAtSites() {
+    cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster.client().save(line("host:oslo/10.0.7.7", "b", Instant.now(), "s0"));
+
+    assertThat(command("search 10.0.7.7").output()).contains("Did you mean host:oslo/10.0.7.7?");
   }
 
   /** A few names are far busier than the rest. */

@@ -38,6 +38,7 @@ final class ExportRequests {
         (active, ask) -> decide(active, ActiveController.READER, next -> advance(next, ask)));
   }
 
+  /** An order that is repeated after its export has ended looks at the store again. */
   private static void start(NextControllerState pendingState, StartExport ask) {
     ClusterMetadata metadata = pendingState.metadata();
     var all = new ArrayList<>(metadata.forests().exports());
@@ -47,8 +48,10 @@ final class ExportRequests {
           || !Objects.equals(known.view(), ask.view())
           || known.format() != ask.format()) {
         throw new Refusal(Code.CONFLICT, "Another export has the id " + ask.id() + ".");
+      } else if (!known.hasEnded()) {
+        return;
       }
-      return;
+      all.remove(known);
     }
     metadata.requireNoUnfinishedRestore();
     if (ask.view() != null && !metadata.forests().views().containsKey(ask.view())) {
@@ -67,7 +70,7 @@ final class ExportRequests {
             ask.by(),
             StoredExport.Phase.ORDERED,
             0,
-            null,
+            known == null ? null : known.attempt(),
             null));
     pendingState.reviseIfItFits(metadata.withExports(all));
     String what = (ask.view() == null ? "" : "the view " + ask.view() + " ") + "to " + ask.to();

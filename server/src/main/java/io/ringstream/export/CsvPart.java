@@ -1,6 +1,7 @@
 package io.ringstream.export;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,12 +9,21 @@ import java.util.zip.GZIPOutputStream;
 
 /** RFC 4180 with a header, gzipped. It is for programs, so no name is changed for spreadsheets. */
 final class CsvPart implements PartFile {
+  /** Readers guess from the first rows whether a file has quotes at all. */
+  private static final QuoteStrategy NAMES_IN_QUOTES =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteValue(int line, int field, String value) {
+          return line > 1 && field == 0;
+        }
+      };
+
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final CsvWriter rows;
 
   CsvPart() {
     try {
-      rows = CsvWriter.builder().build(new GZIPOutputStream(bytes));
+      rows = CsvWriter.builder().quoteStrategy(NAMES_IN_QUOTES).build(new GZIPOutputStream(bytes));
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }

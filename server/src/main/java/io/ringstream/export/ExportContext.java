@@ -14,7 +14,11 @@ import java.util.function.Supplier;
  * @param loop the one loop that waits for the stores
  */
 public record ExportContext(
-    int node, ControllerClient controller, BackupStore.Factory stores, Supplier<EventLoop> loop) {
+    int node,
+    ControllerClient controller,
+    BackupStore.Factory stores,
+    Supplier<EventLoop> loop,
+    StoreFailures failures) {
   static final long TIMEOUT_MILLIS = 3_000;
   static final long RETRY_MILLIS = 1_000;
 

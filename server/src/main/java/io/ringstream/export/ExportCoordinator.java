@@ -59,12 +59,24 @@ public final class ExportCoordinator {
         .whenComplete((_, _) -> context.loop().get().after(millis, this::tick));
   }
 
+  /** An earlier result stands if its files are there, and its cursor still works. */
+  private static StoredExport afterOrder(
+      ClusterMetadata metadata, StoredExport export, ExportFolder folder) {
+    StoredExport.Attempt earlier = export.attempt();
+    if (earlier != null
+        && !earlier.start().hasExpired(metadata)
+        && folder.hasAllFilesOf(earlier.start().text(metadata.key()))) {
+      return export.in(Phase.DONE, earlier);
+    }
+    folder.requireNoExport();
+    return export.in(Phase.WAITING, null);
+  }
+
   private CompletableFuture<?> step(ClusterMetadata metadata, StoredExport export) {
     EventLoop loop = context.loop().get();
     try (var folder = new ExportFolder(context.stores(), export)) {
       if (export.phase() == Phase.ORDERED) {
-        folder.requireNoExport();
-        return context.advance(export, export.in(Phase.WAITING, null));
+        return context.advance(export, afterOrder(metadata, export, folder));
       }
       folder.finish(export.begun(), export.begun().start().text(metadata.key()));
       return context.advance(export, export.in(Phase.DONE, export.begun()));

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.primitives.Longs;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Job;
 import io.ringstream.api.NewLinks;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
@@ -13,6 +14,7 @@ import io.ringstream.metadata.FeedCursor;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
@@ -84,10 +86,11 @@ public record LinkFeed(LoopRpc endpoint, MetadataCache metadataCache, GroupQuery
         QuerySnapshot at,
         int limit,
         ReplyMemory memory) {
-      if (cursor.hasExpired(metadata)) {
+      if (cursor.hasExpired(metadata)
+          || !ShardPositions.hasReached(at.positions(), Longs.toArray(cursor.positions()))) {
         throw new Refusal(
             Code.CURSOR_EXPIRED,
-            "A job or a view's refresh has changed the graph. Export it again.");
+            "A job, a view's refresh or a loss of links has changed the graph. Export it again.");
       }
       FeedCursor.Edition edition = cursor.edition();
       ForestGeneration serving =
@@ -98,7 +101,13 @@ public record LinkFeed(LoopRpc endpoint, MetadataCache metadataCache, GroupQuery
       this.metadata = metadata;
       this.cursor = cursor;
       this.aim =
+          // No page may name a watermark from before a cut, even one that dropped nothing.
           cursor.aim() != null
+                  && metadata
+                      .jobs()
+                      .cutAfter(cursor.aim().watermark())
+                      .filter(it -> it.kind() == Job.Kind.CUT)
+                      .isEmpty()
               ? cursor.aim()
               : new FeedCursor.Aim(at.watermark(), Longs.asList(at.positions()));
       this.generation = serving.id();

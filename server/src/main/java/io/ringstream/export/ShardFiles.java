@@ -1,6 +1,5 @@
 package io.ringstream.export;
 
-import com.google.common.hash.Hashing;
 import io.ringstream.api.GraphExport;
 import io.ringstream.backup.store.BackupStoreException;
 import io.ringstream.build.ExportOutput;
@@ -34,7 +33,7 @@ public final class ShardFiles implements ExportOutput {
   private PartFile file;
   private long rows;
   private long plainChars;
-  private volatile @Nullable Long failingSinceMillis;
+  private volatile boolean isFailing;
 
   /** Only {@link #loop} uses it. */
   private @Nullable ExportFolder folder;
@@ -71,7 +70,7 @@ public final class ShardFiles implements ExportOutput {
   private void endFile() {
     byte[] bytes = file.finish();
     String path = ExportFolder.partPath(task.inputs(), task.task(), parts.size(), file.extension());
-    parts.add(new GraphExport.Part(path, rows, Hashing.sha256().hashBytes(bytes).toString()));
+    parts.add(ExportFolder.part(path, rows, bytes));
     put(path, bytes);
     file = PartFile.of(export.format());
     rows = 0;
@@ -91,13 +90,12 @@ public final class ShardFiles implements ExportOutput {
     try {
       folder = folder == null ? new ExportFolder(context.stores(), export) : folder;
       folder.put(next.path(), next.bytes());
-      failingSinceMillis = null;
+      isFailing = false;
+      context.failures().succeeded();
       unwritten.poll();
     } catch (BackupStoreException failure) {
-      Long earlier = failingSinceMillis;
-      long sinceMillis = earlier == null ? loop.nowMillis() : earlier;
-      failingSinceMillis = sinceMillis;
-      if (loop.nowMillis() - sinceMillis
+      isFailing = true;
+      if (context.failures().failedForMillis(export, task.task(), loop.nowMillis())
           >= (failure.isPermanent() ? HOPELESS_MILLIS : ExportContext.PATIENCE_MILLIS)) {
         context.fail(export, failure.getMessage());
       }
@@ -113,7 +111,7 @@ public final class ShardFiles implements ExportOutput {
 
   @Override
   public boolean isFailing() {
-    return failingSinceMillis != null;
+    return isFailing;
   }
 
   @Override

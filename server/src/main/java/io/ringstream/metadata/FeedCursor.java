@@ -45,9 +45,13 @@ public record FeedCursor(
         edition != null
             || metadata.mutes(metadata.jobs().ended()).stream()
                 .anyMatch(mute -> mute.spec().predicate().contains("tags"));
+    JobList jobs = metadata.jobs();
+    // A retired cut that dropped nothing may be all that is left of earlier ones that did.
     return isOfOtherEdition(metadata)
-        || metadata.jobs().all().stream()
+        || ShardGaps.anyAfter(metadata, exportedAt)
+        || jobs.all().stream()
             .filter(job -> readsTags || job.kind() != Job.Kind.TAGGING)
+            .filter(job -> !job.foundNothingToDrop() || job.number() <= jobs.retired())
             .anyMatch(
                 job -> job.state() instanceof JobRecord.Done done && done.watermark() > exportedAt);
   }

@@ -1,5 +1,6 @@
 package io.ringstream.metadata;
 
+import io.ringstream.api.Job;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.List;
 import java.util.Optional;
@@ -69,9 +70,9 @@ public record JobList(
 
   /**
    * The first cut that took effect after that watermark. No answer may be from before one, even if
-   * it dropped nothing. A replica purges only cuts that its metadata has as done, so whoever has read
-   * links for that watermark asks this afterwards. A retired job of any kind counts as a cut, because
-   * links can no longer be read as they were before it.
+   * it dropped nothing. A replica purges only cuts that its metadata has as done, so whoever has
+   * read links for that watermark asks this afterwards. A retired job of any kind counts as a cut,
+   * because links can no longer be read as they were before it.
    */
   public Optional<JobRecord> cutAfter(long watermark) {
     return firstAfter(watermark, job -> job.kind() == Job.Kind.CUT);

@@ -110,13 +110,15 @@ public record JobRecord(
   }
 
   /**
-   * Whether it is a cut that is done, and ends all reads at earlier watermarks. One that found
-   * nothing to drop ends none. A cut of {@code false} does, since it is ordered as a repair.
+   * The same, but not for a cut of {@code false}, which is ordered to work the groups out again.
    */
+  public boolean foundNothingToDrop() {
+    return droppedNothing() && !spec.formula().equals(new Formula.Constant(false));
+  }
+
+  /** Whether it is a cut that is done, and ends the counts and copies at earlier watermarks. */
   public boolean endsEarlierReads() {
-    return kind() == Job.Kind.CUT
-        && state instanceof Done
-        && (!droppedNothing() || spec.formula().equals(new Formula.Constant(false)));
+    return kind() == Job.Kind.CUT && state instanceof Done && !foundNothingToDrop();
   }
 
   public boolean awaitsPurge() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view null for the main forest
  * @param restarts how often a job or a refresh has made it begin again
- * @param attempt null unless it is building, written or done
+ * @param attempt null unless it is building, written or done, or was done and is ordered again
  * @param problem null unless it has failed
  */
 public record StoredExport(

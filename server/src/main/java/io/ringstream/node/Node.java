@@ -46,6 +46,7 @@ import io.ringstream.export.ExportCoordinator;
 import io.ringstream.export.ExportService;
 import io.ringstream.export.LinkFeed;
 import io.ringstream.export.ShardFiles;
+import io.ringstream.export.StoreFailures;
 import io.ringstream.home.HomeServer;
 import io.ringstream.ingest.BatchRouter;
 import io.ringstream.ingest.RefusedBatchTable;
@@ -239,7 +240,8 @@ public final class Node implements ClusterApi {
             config.id(),
             controller,
             world.backupStores(),
-            Suppliers.memoize(() -> world.newBlockingLoop().apply("export")));
+            Suppliers.memoize(() -> world.newBlockingLoop().apply("export")),
+            new StoreFailures());
     new ExportCoordinator(exporting, metadataCache, replicaHandle::isActive).start();
     this.builds =
         new BuildWorker(

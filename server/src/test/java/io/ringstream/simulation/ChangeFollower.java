@@ -90,7 +90,10 @@ final class ChangeFollower {
   }
 
   private void readAgain() {
-    read(world.between(0, reached + 2), world.between(1, 4), _ -> {});
+    read(
+        Math.min(world.between(0, reached + 2), Math.max(reached, oracle.highestSeen())),
+        world.between(1, 4),
+        _ -> {});
   }
 
   private void read(long after, long minSize, Consumer<Optional<Changes>> then) {

@@ -42,7 +42,7 @@ public final class ExportCommand extends Question {
       names = "--id",
       paramLabel = "ID",
       description =
-          "For --all: the export's id, and its folder. The same id again waits for that export.")
+          "For --all: the export's id, and its folder. The same id again waits for that export, or writes it anew if its folder is gone.")
   private @Nullable String id;
 
   @Option(names = "--tree", description = "Stored links that join all members, in place of names.")

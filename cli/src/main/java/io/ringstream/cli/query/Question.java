@@ -10,6 +10,7 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +64,16 @@ abstract class Question implements Callable<Integer> {
   String unknown(Ringstream cluster, Answer answer, String name) {
     String link = answer.mutes().isEmpty() ? "link" : "unmuted link";
     String fact = "No " + (view == null ? link : "link in the view " + view) + " names " + name;
+    return fact + "." + didYouMean(cluster, name).map(" "::concat).orElse("");
+  }
+
+  static Optional<String> didYouMean(Ringstream cluster, String name) {
     try {
-      List<String> meant = cluster.suggestions(name);
-      return fact + (meant.isEmpty() ? "." : ". Did you mean " + String.join(" or ", meant) + "?");
+      return Optional.of(cluster.suggestions(name))
+          .filter(meant -> !meant.isEmpty())
+          .map(meant -> "Did you mean " + String.join(" or ", meant) + "?");
     } catch (Refusal unavailable) {
-      return fact + "."; // The answer stands without a suggestion.
+      return Optional.empty(); // The answer stands without a suggestion.
     }
   }
 

@@ -50,6 +50,8 @@ public final class SearchCommand extends LinkQuestion {
     if (found.entities().isEmpty() && pattern.contains("*") && !SUFFIX.matcher(pattern).matches()) {
       terminal.note(
           "A * is a wildcard only as in '*.example.com'. Write a network as 10.1.2.0/24.");
+    } else if (found.entities().isEmpty()) {
+      didYouMean(cluster, pattern).ifPresent(terminal::note);
     }
     return !found.complete() && (export.format != null || found.entities().isEmpty())
         ? Exit.UNAVAILABLE

@@ -28,6 +28,17 @@ public interface BackupStore extends AutoCloseable {
   /** Writes or replaces a file, durably and all at once. */
   void put(String key, byte[] bytes);
 
+  /**
+   * Like {@link #put}, but it leaves a file that is there, even one that another writer has just
+   * put.
+   */
+  void putIfAbsent(String key, byte[] bytes);
+
+  /**
+   * Opens those files to whoever the store's owner lets in. Otherwise a folder's files are private.
+   */
+  default void share(List<String> keys) {}
+
   /** Empty if there is no such file. */
   Optional<byte[]> get(String key);
 

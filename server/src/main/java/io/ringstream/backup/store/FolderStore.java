@@ -6,6 +6,8 @@ import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +27,10 @@ import java.util.concurrent.Callable;
 /** A store in a folder. It never creates that folder, whose absence may mean a missing mount. */
 public record FolderStore(Path root) implements BackupStore {
   private static final TimeLimitedFolders FOLDERS = new TimeLimitedFolders(Duration.ofMinutes(2));
+  private static final String MODE = "unix:mode";
+  private static final int GROUP_READS = 0040;
+  private static final int GROUP_ENTERS = 0050;
+  private static final int FOR_ITS_GROUP = 02000 | GROUP_ENTERS;
 
   @Override
   public void put(String key, byte[] bytes) {
@@ -36,6 +42,56 @@ public record FolderStore(Path root) implements BackupStore {
           DurableFiles.write(file, bytes, file.getFileName() + "." + UUID.randomUUID());
           return file;
         });
+  }
+
+  @Override
+  public void putIfAbsent(String key, byte[] bytes) {
+    String draft = key + "." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX;
+    put(draft, bytes);
+    access(
+        () -> {
+          try {
+            nameIfFree(file(draft), file(key));
+          } catch (FileAlreadyExistsException _) {
+            // The other writer's file stands.
+          }
+          Files.deleteIfExists(file(draft));
+          DurableFiles.syncDirectory(requireNonNull(file(key).getParent()));
+          return key;
+        });
+  }
+
+  /** Only a link looks and names in one step, but some shared folders have no links. */
+  private static void nameIfFree(Path draft, Path file) throws IOException {
+    try {
+      Files.createLink(file, draft);
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      Files.move(draft, file);
+    }
+  }
+
+  /** A folder is meant for its group if it has the set-group-id bit, and lets that group in. */
+  @Override
+  public void share(List<String> keys) {
+    access(
+        () -> {
+          if (root.getFileSystem().supportedFileAttributeViews().contains("unix")
+              && (mode(root) & FOR_ITS_GROUP) == FOR_ITS_GROUP) {
+            for (String key : keys) {
+              for (Path it = file(key); !root.equals(it); it = requireNonNull(it.getParent())) {
+                int wanted = mode(it) | (Files.isDirectory(it) ? GROUP_ENTERS : GROUP_READS);
+                if (wanted != mode(it)) {
+                  Files.setAttribute(it, MODE, wanted);
+                }
+              }
+            }
+          }
+          return keys;
+        });
+  }
+
+  private static int mode(Path path) throws IOException {
+    return (int) Files.getAttribute(path, MODE);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -30,6 +31,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -41,6 +43,8 @@ final class S3Store implements BackupStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final Set<String> FAULTS_ON_THE_WAY =
       Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch");
 
@@ -83,15 +87,39 @@ final class S3Store implements BackupStore {
 
   @Override
   public void put(String key, byte[] bytes) {
-    String md5 = Md5Utils.md5AsBase64(bytes);
+    call(() -> upload(key, bytes, null));
+  }
+
+  /** A server that lacks conditional writes says so, or ignores the condition. */
+  @Override
+  public void putIfAbsent(String key, byte[] bytes) {
     call(
-        () ->
-            client.putObject(
-                put -> put.bucket(bucket.name()).key(bucket.prefix() + key).contentMD5(md5),
-                RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(bytes),
-                    bytes.length,
-                    "application/octet-stream")));
+        () -> {
+          try {
+            upload(key, bytes, "*");
+          } catch (S3Exception refusal) {
+            if (refusal.statusCode() == NOT_IMPLEMENTED) {
+              if (get(key).isEmpty()) {
+                upload(key, bytes, null);
+              }
+            } else if (refusal.statusCode() != PRECONDITION_FAILED) {
+              throw refusal;
+            }
+          }
+          return key;
+        });
+  }
+
+  private PutObjectResponse upload(String key, byte[] bytes, @Nullable String ifNoneMatch) {
+    String md5 = Md5Utils.md5AsBase64(bytes);
+    return client.putObject(
+        put ->
+            put.bucket(bucket.name())
+                .key(bucket.prefix() + key)
+                .contentMD5(md5)
+                .ifNoneMatch(ifNoneMatch),
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.ringstream.controller.changes;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ChangeMessages.ReadChanges;
 import io.ringstream.controller.protocol.ChangeMessages.StoredStep;
@@ -22,6 +23,12 @@ public final class StepPages {
       throw state.metadata().forests().byView().containsKey(ask.view())
           ? Refusal.unavailable("That forest gives no answers now. Ask again when it is ready.")
           : Refusal.notFound("view " + ask.view());
+    }
+    if (ask.after() > state.ledger().watermark()) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "This cluster has never had the watermark %d: its newest is %d. A restored cluster counts from the start, and its groups have other ids. Begin again with after=0."
+              .formatted(ask.after(), state.ledger().watermark()));
     }
     List<StoredStep> all = feed.steps();
     int next = all.size();

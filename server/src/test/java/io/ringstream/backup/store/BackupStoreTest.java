@@ -3,11 +3,16 @@ package io.ringstream.backup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +77,32 @@ class BackupStoreTest {
     } finally {
       server.complete(true);
     }
+  }
+
+  @Test
+  void aConditionalPutLeavesTheFirstFileAndNothingElse(@TempDir Path dir) {
+    var store = new FolderStore(dir);
+
+    store.putIfAbsent("a/b", new byte[1]);
+    store.putIfAbsent("a/b", new byte[2]);
+
+    assertThat(store.list("a/")).isEqualTo(Map.of("a/b", 1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2770, rwxr-x---, rw-r-----", "0777, rwx------, rw-------"})
+  void onlyAFolderThatIsMeantForItsGroupSharesItsFiles(
+      String mode, String ofFolder, String ofFile, @TempDir Path dir) throws IOException {
+    Files.setAttribute(dir, "unix:mode", Integer.parseInt(mode, 8));
+    var store = new FolderStore(dir);
+    store.put("a/b", new byte[1]);
+    Files.setPosixFilePermissions(dir.resolve("a/b"), PosixFilePermissions.fromString("rw-------"));
+
+    store.share(List.of("a/b"));
+
+    assertThat(Stream.of("a", "a/b").map(dir::resolve).toList())
+        .extracting(path -> PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .containsExactly(ofFolder, ofFile);
   }
 
   @Test

@@ -27,6 +27,7 @@ class S3StoreTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private volatile int uploadStatus;
   private volatile String uploadCode = "";
+  private volatile String lastCondition;
   private HttpServer server;
   private BackupStore store;
 
@@ -63,6 +64,17 @@ class S3StoreTest {
   }
 
   @Test
+  void aConditionalPutThatFindsAFileLeavesIt() {
+    uploadStatus = 412;
+    uploadCode = "PreconditionFailed";
+
+    store.putIfAbsent("a", new byte[1]);
+
+    assertThat(requests).containsExactly("PUT /bucket/a");
+    assertThat(lastCondition).isEqualTo("*");
+  }
+
+  @Test
   void deletingGoesOnAfterAKeyThatTheServerDoesNotFind() {
     store.delete(List.of("a", "b"));
 
@@ -84,6 +96,7 @@ class S3StoreTest {
       requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
       String path = exchange.getRequestURI().getPath();
       if (exchange.getRequestMethod().equals("PUT")) {
+        lastCondition = exchange.getRequestHeaders().getFirst("If-None-Match");
         fail(exchange, uploadStatus, uploadCode);
       } else if (path.equals("/bucket")) {
         send(

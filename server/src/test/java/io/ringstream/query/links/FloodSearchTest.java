@@ -2,6 +2,7 @@ package io.ringstream.query.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.model.LinkAddress;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random graphs with tied times, self-links, hubs and long chains. Replies come in small pieces and
@@ -95,6 +97,29 @@ class FloodSearchTest implements FloodSearch.Source {
 
     assertThat(growth.members()).hasSize(entities);
     assertThat(requests).isLessThan(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two hubs fill both sides before the chain between them is read",
+      withExceptions = KnownBug.class)
+  void oneMachineThatJoinsALargeGroupIsDated() {
+    draw(0);
+    int site = 300;
+    var all = new ArrayList<Link>();
+    for (int account = 0; account < 2 * site; account++) {
+      all.add(link(10 + account, account % 2, account));
+    }
+    all.addAll(List.of(link(2, 0, 700), link(2, 3, 701), link(4, 3, 702), link(4, 1, 703)));
+    all.add(link(10, 5, 1_000));
+    links = all;
+    entities = -5; // No member is hinted at, as in any large group.
+    stepsLeft = Integer.MAX_VALUE;
+
+    Optional<EarliestLinks.Edge> closing =
+        await(FloodSearch.closingLink(this, site * BYTES_PER_NAME, "n5", "n11"));
+
+    KnownBug.showsIn(() -> assertThat(closing).isPresent());
   }
 
   @Override
