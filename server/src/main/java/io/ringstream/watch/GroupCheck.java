@@ -47,6 +47,8 @@ public interface GroupCheck {
   }
 
   /**
+   * Makes one pass.
+   *
    * @param mayRest false for a watch that must alert now, however recently it has
    * @param nowMillis the time of day
    */
