@@ -145,7 +145,7 @@ final class QuestionWindow<R> {
         onUnused.run();
         return;
       }
-      size = Math.max(leastSize, Math.min(size, 2 * mostUsed));
+      size = Math.max(leastSize, Math.min(size, 2.0 * mostUsed));
       mostUsed = used;
     }
     loop.after(TICK_MILLIS, this::tick);
