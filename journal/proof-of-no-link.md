@@ -26,3 +26,16 @@ It is assumed to read only the status code. So a missing fact gets 503 for the w
 A 400 would drop its good neighbours, so the request succeeds, and the status names the token and the fault for an hour.
 
 `EveryRecordIsAccountedForTest` sends generated records on six routes, and trusts only the status code and the status. Its first run found that a warning on `/v1/links` reached neither.
+
+## What it costs
+
+This is the least processor time for a record in 250 passes over real logs, in three alternating runs on a busy machine. It includes the new rules for zones and local accounts.
+
+| Log | Before, in µs | After, in µs |
+|---|--:|--:|
+| Zeek's JSON | 1.32, 1.95, 1.54 | 1.39, 2.30, 1.61 |
+| Windows' events, which now give 6% more links | 4.71, 5.34, 5.18 | 5.89, 5.95, 5.57 |
+
+The same Zeek log as a bulk request took 6.1 to 7.3 µs, and was not timed before. The parser of plain links is unchanged.
+
+**Real logs corrected the rule once.** Zeek writes records of Kerberos and NTLM that have only their ends. Without `_path` they were unreadable, so their ports now show their kind.

@@ -40,6 +40,12 @@ _OTHER_TIMES = frozenset(
     {"time", "timestamp", "starttime", "flowstart", "eventstart", "ts", "start", "date", "datetime"}
     | {"eventtime", "timegenerated", "timecreated", "utctime"}
 )
+_WRITTEN_DATE = re.compile(
+    r"\s*(\d{4}([-/])\d\d?\2\d\d?|\d\d?([-/.])\d\d?\3\d{4}|\d\d? [A-Z][a-z]{2,8} \d{4}|[A-Z][a-z]{2,8} \d\d?,? \d{4})"
+    r"($|[T ]\d\d?:\d\d)"
+)
+_COUNT_SINCE_1970 = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d+)?")
+_NAME_OF_COUNT = re.compile(r"(?i:time|date|seen|created|epoch|[ _.-](at|ts)$)|At$")  # Others may count bytes.
 _GROUP = ("group", "size", "member")
 _TIMES = {"time", "received", "first", "last"}
 # Members that a node's reply always has, by what follows /v1/. All others are answers.
@@ -224,7 +230,7 @@ class Client:
     def send_body(
         self, body, format="links", *, sensor=None, tags=(), extras=(),
         site=None, columns=None, separator=None,
-        time_zone: "str | None" = None, dry_run: bool = False, verbatim: bool = False,
+        time_zone: "str | None" = None, realm: "str | None" = None, dry_run: bool = False, verbatim: bool = False,
     ):
         """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt.
 
@@ -236,7 +242,7 @@ class Client:
         body = body.encode() if isinstance(body, str) else bytes(body)
         query = {"format": format, "sensor": sensor, "tag": _names(tags), "extra": _names(extras)}
         query.update(columns=columns, separator=separator, verbatim="true" if verbatim else None)
-        query.update(site=site, time_zone=time_zone)
+        query.update(site=site, time_zone=time_zone, realm=realm)
         if dry_run:
             return self._call("POST", "/v1/links", {**query, "dry_run": "true"}, body)
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
@@ -1091,6 +1097,8 @@ def _times_among(fields: dict) -> list:
             isinstance(value, datetime.date)
             or type(value).__name__ == "datetime64"
             or re.sub(r"[ ._@#-]", "", str(name)).lower() in _OTHER_TIMES
+            or (isinstance(value, str) and _WRITTEN_DATE.match(value))
+            or (_NAME_OF_COUNT.search(str(name)) and _COUNT_SINCE_1970.fullmatch(str(value)))
         )
     ]
 

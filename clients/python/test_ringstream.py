@@ -534,6 +534,13 @@ class ClientTest(unittest.TestCase):
         for links in frame.assign(TimeGenerated="x"), dated.astype(object), dated.to_dict("records"), dated.itertuples():
             self.assertRaisesRegex(ValueError, "would be ignored", self.client.send, links)
 
+    def test_times_are_known_as_text_and_as_counts_since_1970(self) -> None:
+        link = {"src": self.hub, "dst": "a"}
+        for time in "2025-01-06T10:00:00Z", "2025-01-06", "6.1.2025 10:00", "Jan 6, 2025", 1736157600, "1736157600000":
+            for links in [link | {"first_seen": time}], pandas.DataFrame([link | {"first_seen": time}]):
+                self.assertRaisesRegex(ValueError, "would be ignored", self.client.send, links)
+        self.assertEqual(self.client.send([link | {"bytes": 1736157600, "version": "1.2.3"}]), 1)
+
     def test_an_empty_list_does_not_ask_for_all_links(self):
         self.assertRaises(TypeError, self.client.links, [])
 

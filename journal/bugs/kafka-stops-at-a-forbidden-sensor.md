@@ -8,6 +8,8 @@
 
 **Fix:** After a refusal, its search for the bad messages asks the cluster by dry runs about those that it cannot read itself. That holds for unreadable messages too, which were found one for each sending. Fetching the token's facts was the other choice, but they can change while the command waits, and older nodes do not give them.
 
+A compressed message that only the cluster refused could stop it too, since its lines were counted in its packed bytes. A message that is alone now takes the blame.
+
 **Test:** `BatchSenderTest`.
 
 **Cost:** A few dry runs for each bad message, and none while all are good.

@@ -155,7 +155,8 @@ final class MessageValidator {
     int last = 0;
     for (int at = firstWithLines(sent); at < sent.size(); at++) {
       last += linesOf(sent.get(at));
-      if (line <= last) {
+      // A compressed message has more lines than its bytes show, and is alone in its batch.
+      if (line <= last || sent.size() == 1) {
         var rest = new ArrayList<>(sent);
         var dead = new DeadLetter(rest.remove(at), reason);
         return Optional.of(new Sorted(sent.size(), rest, join(rest), List.of(dead)));

@@ -57,6 +57,16 @@ class BatchSenderTest {
   }
 
   @Test
+  void aMessageThatIsAloneIsToBlameWhateverItsLinesSeemToBe() {
+    var validator =
+        new MessageValidator(
+            new ParseOptions(BodyFormat.LINKS, false, "", null, List.of(), Set.of(), 0));
+
+    assertThat(validator.withoutLine(List.of(message("packed")), 500, "Too long."))
+        .hasValueSatisfying(it -> assertThat(it.deadLetters()).hasSize(1));
+  }
+
+  @Test
   void badMessagesAreFoundEvenIfOnlyTheTokenStatesTheirZone() throws Exception {
     String good =
         "CEF:0|a|b|1|1|x|1|rt=Jan 01 2026 10:00:00 src=10.0.0.1 dst=10.0.0.2 dvchost=wall1";

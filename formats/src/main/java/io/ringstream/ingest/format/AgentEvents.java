@@ -135,7 +135,9 @@ final class AgentEvents {
       return;
     }
     Optional<BodyFormat> own = object.ownFormat();
-    Optional<BodyFormat> stated = statedFormat(source, stream);
+    // A format of text would take the message of another format's record for its row.
+    Optional<BodyFormat> stated =
+        statedFormat(source, stream).filter(it -> own.isEmpty() || !it.isText());
     boolean isSure =
         object.showsItsFormat() || (isUnfinished && own.equals(Optional.of(BodyFormat.ECS)));
     // The order of authority: what the record shows, what is stated, and then a guess.

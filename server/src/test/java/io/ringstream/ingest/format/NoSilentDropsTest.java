@@ -86,6 +86,14 @@ class NoSilentDropsTest {
   }
 
   @Test
+  void aDefaultFormatOfTextLeavesTheMessageOfAKnownRecordAlone() {
+    String event = json("{'EventID':1,'Computer':'pc1','message':'from 10.0.0.1 to 10.0.0.2'}");
+
+    assertThat(collect(Map.of("default_format", "vpcflow"), event).skipped())
+        .isEqualTo(Map.of("other_kind", 1L));
+  }
+
+  @Test
   void aRecordOfNoKnownKindOrWithoutAnyFieldOfItsMappingIsUnreadable() {
     assertThat(refusal(as(BodyFormat.ZEEK), json("{'ts':1767225600,'who':'ann'}")).detail())
         .contains("which of Zeek's logs");
