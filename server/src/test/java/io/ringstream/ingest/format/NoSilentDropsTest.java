@@ -77,6 +77,7 @@ class NoSilentDropsTest {
         "'level':'Reporter::INFO','message':'done'",
         "'node':'logger','message':'got hello'",
         "'peer':'zeek','percent_lost':0",
+        "'gaps':0",
         "'note':'Scan','src':'10.0.0.1','dst':'10.0.0.2','suppress_for':3600",
         "'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','stratum':2"
       })

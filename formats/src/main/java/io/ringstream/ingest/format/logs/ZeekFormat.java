@@ -85,7 +85,7 @@ public final class ZeekFormat implements LogFormat {
           """
           fuid conn_uids uids certificate.version certificate_version pkts_proc percent_lost
           compile_ts software_type port_num issuer_subject hashAlgorithm notice suppress_for
-          metric_type analyzer_kind seen.indicator tunnel_type ty init kuid""");
+          metric_type analyzer_kind seen.indicator tunnel_type ty init kuid gaps events_proc""");
 
   /** The same for its other logs of connections, which the client's field shows to be Zeek's. */
   private static final Field OF_OTHER_PROTOCOLS =
