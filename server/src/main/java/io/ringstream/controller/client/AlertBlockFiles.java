@@ -25,9 +25,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class AlertBlockFiles {
   public static final String FOLDER = "history/alerts";
 
+  static final int MAGIC = 0x5253414c; // RSAL
+
   private static final Logger LOG = LoggerFactory.getLogger(AlertBlockFiles.class);
-  private static final int MAGIC = 0x5253414c; // RSAL
   private static final long TIMEOUT_MILLIS = 5_000;
   private static final long IDLE_MILLIS = 1_000;
 
@@ -53,11 +56,18 @@ public final class AlertBlockFiles {
 
   private static final long SCRUB_ONE_EVERY_MILLIS = 20_000;
 
+  /** A node whose reads fail more often than this withdraws. */
+  private static final long READ_AGAIN_MILLIS = 10_000;
+
   private final LoopRpc maintenance;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final Path folder;
   private final NavigableSet<Long> saved = new TreeSet<>();
+
+  /** Blocks whose files failed a read, which may pass. The next to be tried again comes first. */
+  private final SequencedSet<Long> unreadable = new LinkedHashSet<>();
+
   private long scrubbed;
   private int turn;
 
@@ -76,6 +86,7 @@ public final class AlertBlockFiles {
     maintenance.answer(ReadAlertBlock.class, this::serve);
     maintenance.loop().execute(this::pull);
     maintenance.loop().after(SCRUB_ONE_EVERY_MILLIS, this::scrub);
+    maintenance.loop().after(READ_AGAIN_MILLIS, this::readAgain);
   }
 
   /** Reads a block at this node, or else at any member that has it. */
@@ -123,7 +134,10 @@ public final class AlertBlockFiles {
 
   private CompletableFuture<List<AlertLog.Block>> orFromAPeer(AlertBlocks reply) {
     Set<Long> wanted = Set.copyOf(Longs.asList(reply.wanted()));
-    saved.stream().filter(hash -> !wanted.contains(hash)).toList().forEach(this::delete);
+    Stream.concat(saved.stream(), unreadable.stream())
+        .filter(hash -> !wanted.contains(hash))
+        .toList()
+        .forEach(this::delete);
     long[] lacking = Arrays.stream(reply.wanted()).filter(hash -> !saved.contains(hash)).toArray();
     // A block that no member has at the moment must not hold up the others.
     return lacking.length == 0 || !reply.blocks().isEmpty()
@@ -138,6 +152,7 @@ public final class AlertBlockFiles {
       DurableFiles.createDirectories(folder);
       ChecksummedFile.write(file(block.hash()), MAGIC, CborCodec.encode(new Contents(block)));
       saved.add(block.hash());
+      unreadable.remove(block.hash());
     }
     if (blocks.isEmpty()) {
       rest();
@@ -160,18 +175,37 @@ public final class AlertBlockFiles {
   private AlertLog.Block readSaved(long hash) {
     try {
       if (saved.contains(hash)) {
-        AlertLog.Block block = read(file(hash));
-        if (block.hash() == hash) {
-          return block;
-        }
-        throw new CorruptFileException(file(hash), "it has another block's alerts");
+        return readOwn(hash);
       }
     } catch (CorruptFileException | UncheckedIOException damage) {
       LOG.warn("{}; it will be copied from another node", damage.getMessage());
-      // The file stays until it is replaced, since the failure may pass.
       saved.remove(hash);
+      unreadable.add(hash);
     }
     throw RpcException.declined("this node lacks that block of alerts");
+  }
+
+  private AlertLog.Block readOwn(long hash) throws CorruptFileException {
+    AlertLog.Block block = read(file(hash));
+    if (block.hash() != hash) {
+      throw new CorruptFileException(file(hash), "it has another block's alerts");
+    }
+    return block;
+  }
+
+  private void readAgain() {
+    long restMillis = READ_AGAIN_MILLIS;
+    if (!unreadable.isEmpty()) {
+      long hash = unreadable.removeFirst();
+      try {
+        readOwn(hash);
+        saved.add(hash);
+        restMillis = 0;
+      } catch (CorruptFileException | UncheckedIOException _) {
+        unreadable.addLast(hash);
+      }
+    }
+    maintenance.loop().after(restMillis, this::readAgain);
   }
 
   private void scrub() {
@@ -189,6 +223,7 @@ public final class AlertBlockFiles {
 
   private void delete(long hash) {
     saved.remove(hash);
+    unreadable.remove(hash);
     DurableFiles.deleteTree(file(hash));
   }
 

@@ -12,9 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +34,10 @@ public final class ProducerArchive implements AutoCloseable {
 
   private final Path folder;
   private final List<Run> runs = new ArrayList<>();
+
+  /** Files that could not be read, which may pass. The next to be tried again comes first. */
+  private final SequencedSet<SpillRange> unreadable = new LinkedHashSet<>();
+
   private ProducerCalendar.Spills spills;
   private volatile Cover sound = new Cover(List.of(), OptionalInt.empty());
   private volatile int snapshotSpills;
@@ -296,20 +302,32 @@ public final class ProducerArchive implements AutoCloseable {
   /** Opens a finished file, in place of a damaged one that had its name. */
   synchronized void admit(SpillRange range) {
     remove(run -> run.range().equals(range));
+    unreadable.remove(range);
     try {
-      runs.add(new Run(new ProducerFile(range.fileIn(folder), range)));
+      runs.add(new Run(open(range)));
     } catch (CorruptPageException _) {
-      warnOfDamage(range);
-      DurableFiles.deleteTree(range.fileIn(folder));
+      noteUnreadable(range);
     }
     require(spills);
+  }
+
+  /** The next file that could not be read and has that spill. Each call moves on to another. */
+  synchronized Optional<SpillRange> unreadableWith(int spill) {
+    Optional<SpillRange> next = unreadable.stream().filter(it -> it.contains(spill)).findFirst();
+    next.ifPresent(unreadable::addLast);
+    return next;
+  }
+
+  /** Opens a file that no lookup uses. The caller closes it. */
+  ProducerFile open(SpillRange range) {
+    return new ProducerFile(range.fileIn(folder), range);
   }
 
   synchronized void noteDamage(CorruptPageException damage) {
     for (Run run : runs) {
       if (!run.damaged && run.range().pagesId().equals(damage.file())) {
         run.damaged = true;
-        warnOfDamage(run.range());
+        noteUnreadable(run.range());
       }
     }
     require(spills);
@@ -317,17 +335,24 @@ public final class ProducerArchive implements AutoCloseable {
 
   /** Deletes the files that have expired, and those that others have replaced for good. */
   void deleteNeedless() {
-    remove(this::isNeedless).forEach(run -> DurableFiles.deleteTree(run.range().fileIn(folder)));
+    remove(run -> isNeedless(run.range()))
+        .forEach(run -> DurableFiles.deleteTree(run.range().fileIn(folder)));
+    forgetNeedlessUnreadable().forEach(range -> DurableFiles.deleteTree(range.fileIn(folder)));
   }
 
-  private boolean isNeedless(Run run) {
-    return run.range().to() <= spills.first()
+  private synchronized List<SpillRange> forgetNeedlessUnreadable() {
+    List<SpillRange> needless = unreadable.stream().filter(this::isNeedless).toList();
+    needless.forEach(unreadable::remove);
+    return needless;
+  }
+
+  private boolean isNeedless(SpillRange range) {
+    return range.to() <= spills.first()
         || (isComplete()
-            && run.range().to() <= spills.end()
-            && !sound.runs().contains(run)
+            && range.to() <= spills.end()
             && sound.runs().stream()
-                .filter(other -> other.range().overlaps(run.range()))
-                .allMatch(this::survivesRestart));
+                .filter(other -> other.range().overlaps(range))
+                .allMatch(other -> !other.range().equals(range) && survivesRestart(other)));
   }
 
   private synchronized List<Run> remove(Predicate<Run> which) {
@@ -353,7 +378,8 @@ public final class ProducerArchive implements AutoCloseable {
     return new Cover(List.copyOf(chosen), OptionalInt.empty());
   }
 
-  private void warnOfDamage(SpillRange range) {
+  private void noteUnreadable(SpillRange range) {
+    unreadable.add(range);
     LOG.warn("{} is damaged, and will be fetched from another replica", range.fileIn(folder));
   }
 

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,10 @@ public final class ProducerMaintenance {
   private static final long IDLE_MILLIS = 300;
   private static final long FETCH_MILLIS = 5_000;
   private static final long SPARES_MILLIS = 10_000;
+
+  /** A node whose reads fail more often than this withdraws. */
+  private static final long READ_AGAIN_MILLIS = 20_000;
+
   private static final int ROWS_PER_STEP = 16_384;
 
   private final Node node;
@@ -50,6 +55,7 @@ public final class ProducerMaintenance {
   private long nextFetchMillis;
   private long nextScrubMillis;
   private long nextSparesMillis;
+  private long nextReadMillis;
 
   /**
    * What all replicas of a node share.
@@ -84,6 +90,7 @@ public final class ProducerMaintenance {
     this.loop = node.maintenance().loop();
     this.archive = replica.archive();
     this.nextFetchMillis = loop.nowMillis();
+    this.nextReadMillis = loop.nowMillis();
     this.nextSparesMillis = loop.nowMillis() + SPARES_MILLIS;
     this.nextScrubMillis = loop.nowMillis() + node.scrubEvery().toMillis();
     loop.execute(this::chooseTask);
@@ -146,15 +153,11 @@ public final class ProducerMaintenance {
     ProducerFile.Cursor rows = run.file.scan();
     inSteps(
         () -> {
-          for (int row = 0; row < ROWS_PER_STEP; row++) {
-            if (!rows.hasNext()) {
-              run.filter = filter;
-              run.verified = true;
-              return true;
-            }
-            filter.add(rows.next().key());
+          run.verified = readSome(rows, row -> filter.add(row.key()));
+          if (run.verified) {
+            run.filter = filter;
           }
-          return false;
+          return run.verified;
         },
         () -> {});
   }
@@ -201,6 +204,12 @@ public final class ProducerMaintenance {
       loop.execute(this::chooseTask);
       return;
     }
+    Optional<SpillRange> unreadable =
+        loop.nowMillis() < nextReadMillis ? Optional.empty() : archive.unreadableWith(spill);
+    if (unreadable.isPresent()) {
+      readAgain(unreadable.get());
+      return;
+    }
     List<Integer> others =
         placement().holders().stream()
             .filter(holder -> holder != node.maintenance().self())
@@ -214,6 +223,37 @@ public final class ProducerMaintenance {
     } else {
       fetch(others.get(Math.floorMod(source, others.size())), spill, null);
     }
+  }
+
+  /** A file that can be read to its end after all counts again. */
+  private void readAgain(SpillRange range) {
+    nextReadMillis = loop.nowMillis() + READ_AGAIN_MILLIS;
+    ProducerFile file;
+    try {
+      file = archive.open(range);
+    } catch (CorruptPageException _) {
+      loop.execute(this::chooseTask);
+      return;
+    }
+    ProducerFile.Cursor rows = file.scan();
+    inSteps(
+        () -> {
+          boolean isSound = readSome(rows, _ -> {});
+          if (isSound) {
+            archive.admit(range);
+            nextReadMillis = loop.nowMillis();
+          }
+          return isSound;
+        },
+        file::close);
+  }
+
+  /** Returns whether the file has ended. */
+  private static boolean readSome(ProducerFile.Cursor rows, Consumer<ProducerRow> taker) {
+    for (int row = 0; row < ROWS_PER_STEP && rows.hasNext(); row++) {
+      taker.accept(rows.next());
+    }
+    return !rows.hasNext();
   }
 
   private void giveUp(int spill) {

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerMaintenanceTest {
   private static final int NAMES = 2_000;
@@ -89,6 +91,29 @@ class ProducerMaintenanceTest {
             IntStream.range(0, NAMES)
                 .<Class<?>>mapToObj(number -> archive.find("p" + number).getClass()))
         .containsOnly(Lookup.Found.class, Lookup.Unknown.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatCanBeReadAgainCountsAgain(boolean failsAsItOpens) throws IOException {
+    archive.write(0, records(NAMES, 7));
+    archive.require(spills(1));
+    Path file = SpillRange.of(0).fileIn(folder);
+    byte[] sound = Files.readAllBytes(file);
+    Files.write(file, new byte[sound.length]);
+    if (failsAsItOpens) {
+      archive.close();
+      archive = new ProducerArchive(folder, spills(1));
+    }
+    maintain(1);
+    assertThat(archive.isComplete()).isFalse();
+
+    Files.write(file, sound);
+    loop.runFor(30_000);
+
+    assertThat(archive.isComplete()).isTrue();
+    assertThat(archive.isLostEverywhere()).isFalse();
+    assertFound(0, 7);
   }
 
   @Test
