@@ -80,6 +80,7 @@ public final class MembershipReconciler {
               metadata.membership().members(),
               Stream.concat(metadata.membership().draining().stream(), Stream.of(id)).toList());
       requireCapacity(next, id);
+      requireNewcomersUp(next);
       // Cuts are not purged until a lost member is removed. Its replicas go only where they fit.
       if (!liveness.isDown(id)) {
         requireNoFullDisk(next, id);
@@ -149,6 +150,20 @@ public final class MembershipReconciler {
       if (generation.ring().stages().size() > generation.maxStages(without)) {
         throw Refusal.unavailable(
             "The ring is too long just now to do without node " + id + ": ask again in a moment.");
+      }
+    }
+  }
+
+  /** A node that was just added has no zone and gets no replica, until it is heard as a member. */
+  private void requireNewcomersUp(ClusterMetadata without) {
+    for (int node : without.membership().workers()) {
+      if (liveness.lastNodeReport(node).isEmpty()
+          && liveness
+              .announced(node)
+              .filter(without.membership().members()::contains)
+              .isPresent()) {
+        throw Refusal.unavailable(
+            "Node %d has only just been added: ask again in a moment.".formatted(node));
       }
     }
   }

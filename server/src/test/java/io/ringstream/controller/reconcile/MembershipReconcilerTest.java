@@ -41,6 +41,22 @@ class MembershipReconcilerTest {
   }
 
   @Test
+  void nothingIsDrainedUntilANodeThatWasJustAddedIsUp() {
+    NodeAddress fresh = TestMetadata.members(5).getLast();
+    liveness.announce(fresh);
+    reconciler.admit(pendingState, fresh.id(), Optional.of(fresh));
+    assertThatThrownBy(() -> reconciler.drain(pendingState, 2)).hasMessageContaining("just been");
+
+    var disk = new NodeReport.Disk(0, false);
+    liveness.heard(
+        fresh.id(),
+        new NodeReport(1, 1, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+    reconciler.drain(pendingState, 2);
+
+    assertThat(pendingState.metadata().membership().draining()).containsExactly(2);
+  }
+
+  @Test
   void aClusterOfOneTakesNoSecondNodeButMayMove() {
     pendingState.revise(pendingState.metadata().withMembers(TestMetadata.members(1), List.of()));
     NodeAddress second = TestMetadata.members(5).getLast();
