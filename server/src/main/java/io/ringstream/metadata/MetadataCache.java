@@ -205,16 +205,17 @@ public final class MetadataCache {
    * history, and a folder that knows a lost job's end can never join. So such news waits for the
    * controller, unless this node may need it to reach the controller.
    *
-   * @param acceptsLoss all news then waits, or the node would copy the lost history's forest
+   * @param acceptsLoss all news then waits, or the node would copy the lost history's forest. News
+   *     of other nodes waits only if it has a later job.
    */
   public void adoptFromPeer(MetadataUpdate revision, boolean acceptsLoss) {
     ClusterMetadata known = metadata;
     ClusterMetadata offered = revision.metadata();
+    boolean hasNoLaterJob = known != null && offered.jobs().ended() <= known.jobs().ended();
+    boolean isNeeded =
+        known == null || (!hasSameNodes(known, offered) && (hasNoLaterJob || !acceptsLoss));
     // A node without a controller keeps asking, so offers would pile up behind a slow disk.
-    if (!turns.isWriting()
-        && (known == null
-            || !hasSameNodes(known, offered)
-            || (!acceptsLoss && offered.jobs().ended() <= known.jobs().ended()))) {
+    if (!turns.isWriting() && (isNeeded || (hasNoLaterJob && !acceptsLoss))) {
       adopt(revision);
     }
   }

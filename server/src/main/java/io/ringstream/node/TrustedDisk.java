@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.platform.config.DiskTrust;
@@ -53,13 +54,21 @@ final class TrustedDisk {
     if (!config.acceptsLoss()) {
       requireNoCopy(config.data());
     }
-    if (!issued.equals(Optional.of(given))) {
-      throw askForCode(config, issued.orElseGet(() -> issueCode(file, now)));
+    String code = forMode(issued.orElseGet(() -> issueCode(file, now)), config);
+    if (issued.isEmpty() || !code.equals(given)) {
+      throw askForCode(config, code);
     }
     DurableFiles.deleteTree(file);
     DurableFiles.syncDirectory(config.data());
     vouch(config);
     return config;
+  }
+
+  /** A code that was given for {@code true} accepts no loss. */
+  private static String forMode(String issued, NodeConfig config) {
+    return config.acceptsLoss()
+        ? Hashing.crc32c().hashString(issued, ISO_8859_1).toString()
+        : issued;
   }
 
   private static void vouch(NodeConfig config) {

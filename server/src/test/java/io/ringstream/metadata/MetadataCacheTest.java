@@ -3,7 +3,6 @@ package io.ringstream.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.StartupException;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataCacheTest {
   @Test
@@ -65,17 +63,16 @@ class MetadataCacheTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a peer passes on a lost job along with a change of the members",
-      withExceptions = KnownBug.class)
   void aNodeJoinsThoughAPeerHadALostJobAndALostMember(@TempDir Path folder) {
     ClusterMetadata older = TestMetadata.founding(3);
     MetadataCache cache = TestMetadata.metadataCache(folder, older);
     ClusterMetadata grown = older.withMembers(TestMetadata.members(4), List.of());
     passOn(cache, grown.with(doneCut(1, 1)).withVersion(50), true);
 
-    KnownBug.showsAs(
-        StartupException.class, () -> askTwice(cache, AcceptedLosses.withOneMore(older)));
+    askTwice(cache, AcceptedLosses.withOneMore(older));
+
+    assertThat(cache.metadata().jobs().ended()).isZero();
+    assertThat(cache.metadata().membership().members()).hasSize(3);
   }
 
   @Test

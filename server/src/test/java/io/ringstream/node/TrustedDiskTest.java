@@ -72,6 +72,14 @@ class TrustedDiskTest {
   }
 
   @Test
+  void aCodeThatWasGivenForTrueAcceptsNoLoss() {
+    String code = codeFor(DiskTrust.LATEST);
+
+    assertThatThrownBy(() -> start(DiskTrust.DESPITE_LOSS, code))
+        .hasMessageContaining("needs a code");
+  }
+
+  @Test
   void aMistypedCodeIsRefusedWithTheRightOne() {
     String code = codeFor(DiskTrust.LATEST);
 
