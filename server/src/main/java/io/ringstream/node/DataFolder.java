@@ -246,7 +246,14 @@ final class DataFolder {
       own.write(file);
       return;
     }
-    DataFolderIdentity found = DataFolderIdentity.read(file);
+    DataFolderIdentity found;
+    try {
+      found = DataFolderIdentity.read(file);
+    } catch (UncheckedIOException failure) {
+      throw new StartupException(
+          "Cannot read %s, which says whose folder this is. Check the disk. If this is node %d's own folder, remove that file, and start the node again."
+              .formatted(file, config.id()));
+    }
     if (!found.equals(own)) {
       throw new StartupException(
           "The folder "

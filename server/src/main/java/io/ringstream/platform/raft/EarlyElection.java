@@ -22,7 +22,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * Begins an election before Ratis's timer would, in the way that a leader hands over: Ratis is told
  * to stand, as if by the lost leader. That skips Ratis's pre-vote, so this holds one first, and a
- * member that alone cannot reach its leader deposes nobody. The election itself is an ordinary one.
+ * member that alone cannot reach its leader deposes nobody. {@link CandidacyCheck} keeps Ratis from
+ * repeating the election without one.
  */
 final class EarlyElection {
   /** The followers lose their leader at the same moment, and would split the vote. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -22,6 +23,17 @@ final class FollowerProgress {
 
   void begin(int node, long term, FollowerInfo info) {
     followers.put(node, new Follower(term, info, new AtomicLong(-1)));
+  }
+
+  /**
+   * A leader steps down if no majority answers for a second, and a slow disk takes longer for the
+   * first entry of every term. So a follower that confirms the term counts as having answered.
+   */
+  void keepInTouch(int node, LongFunction<CompletableFuture<?>> confirmTerm) {
+    Follower follower = followers.get(node);
+    if (follower != null) {
+      confirmTerm.apply(follower.term()).thenRun(follower.info()::updateLastRpcResponseTime);
+    }
   }
 
   /** Comes before the same reply raises an index. */

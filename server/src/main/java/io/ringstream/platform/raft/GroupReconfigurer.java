@@ -19,6 +19,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the members of a Raft group, or transfers its leadership, one step at a time. It runs on
@@ -38,6 +40,8 @@ final class GroupReconfigurer {
   private final StalledLog ownLog = new StalledLog();
   private final ClientId client = ClientId.randomId();
   private volatile boolean busy;
+  private volatile long stalledAt = Long.MIN_VALUE;
+  private long lastStepDownMillis = Long.MIN_VALUE / 2;
   private long calls;
   private long lastHandOverMillis = Long.MIN_VALUE / 2;
 
@@ -69,6 +73,35 @@ final class GroupReconfigurer {
     return busy;
   }
 
+  /**
+   * Gives up the lead if this member's log does not sync. Only the leader may call it, also before
+   * its first commit and during a change of members.
+   *
+   * @param canTransfer whether neither holds. Otherwise Ratis refuses to name a successor.
+   * @return whether the log has stalled
+   */
+  synchronized boolean leaveIfStalled(boolean canTransfer, long nowMillis) {
+    long lastSynced = synced.getAsLong();
+    List<Integer> quicker = ownLog.look(lastSynced, syncedByFollowers.get(), nowMillis);
+    if (quicker.isEmpty()) {
+      return false;
+    }
+    stalledAt = lastSynced;
+    if (canTransfer) {
+      leave(quicker, nowMillis);
+    } else if (nowMillis - lastStepDownMillis >= LEAVE_EVERY_MILLIS) {
+      lastStepDownMillis = nowMillis;
+      TransferLeadershipRequest toAnyone = transferTo(null);
+      blocking.execute(() -> run(() -> server.transferLeadershipAsync(toAnyone), () -> {}));
+    }
+    return true;
+  }
+
+  /** Whether the log has synced nothing since this member gave up the lead for that. */
+  boolean isStillStalled(RaftLog log) {
+    return log.getFlushIndex() == stalledAt && stalledAt < log.getNextIndex() - 1;
+  }
+
   /** Takes the next step towards the wanted members. Only the leader may call it. */
   synchronized void reconfigure(
       Set<Integer> members, List<Integer> wanted, boolean firstIsReady, long nowMillis) {
@@ -77,10 +110,7 @@ final class GroupReconfigurer {
     }
     long sinceHandOver = nowMillis - lastHandOverMillis;
     List<Integer> staying = wanted.stream().filter(members::contains).toList();
-    List<Integer> quicker = ownLog.look(synced.getAsLong(), syncedByFollowers.get(), nowMillis);
-    if (!quicker.isEmpty()) {
-      leave(quicker, nowMillis);
-    } else if (staying.isEmpty()) {
+    if (staying.isEmpty()) {
       changeTowards(members, wanted);
     } else if (!wanted.contains(self)) {
       // Ratis can deadlock when a leader removes itself, so it leaves that to its successor.
@@ -167,27 +197,26 @@ final class GroupReconfigurer {
 
   private void handOver(int successor, long nowMillis) {
     lastHandOverMillis = nowMillis;
-    var request =
-        new TransferLeadershipRequest(
-            client,
-            server.getId(),
-            group,
-            ++calls,
-            RatisTransport.peerId(successor),
-            HAND_OVER_LIMIT_MILLIS);
+    TransferLeadershipRequest request = transferTo(RatisTransport.peerId(successor));
     take(() -> server.transferLeadershipAsync(request));
+  }
+
+  private TransferLeadershipRequest transferTo(@Nullable RaftPeerId successor) {
+    return new TransferLeadershipRequest(
+        client, server.getId(), group, ++calls, successor, HAND_OVER_LIMIT_MILLIS);
   }
 
   /** A step that fails is retried later. */
   private void take(Step step) {
     busy = true;
-    blocking.execute(
-        () -> {
-          try {
-            step.start().whenComplete((_, _) -> busy = false);
-          } catch (IOException | RuntimeException _) {
-            busy = false;
-          }
-        });
+    blocking.execute(() -> run(step, () -> busy = false));
+  }
+
+  private static void run(Step step, Runnable afterwards) {
+    try {
+      step.start().whenComplete((_, _) -> afterwards.run());
+    } catch (IOException | RuntimeException _) {
+      afterwards.run();
+    }
   }
 }

@@ -28,6 +28,8 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplicaHandle.class);
 
+  private static final long FAILED_READS_MILLIS = 60_000;
+
   private final int group;
   private final Path folder;
   private final long snapshotBytes;
@@ -41,6 +43,7 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   private boolean vacated;
   private boolean warned;
   private int openedEpoch = -1;
+  private long patientUntilMillis = Long.MIN_VALUE;
 
   public record Open<R, M>(ReplicatedLog<R> log, M machine) {}
 
@@ -104,10 +107,15 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return vacated && changing;
   }
 
-  /** Whether the log, which is not open, has one member and is known to be a copy. Blocks. */
+  /** Whether the log, which is not open, has one member and may be a copy. Blocks. */
   public boolean isCopyOfOneMember() {
     Path log = folder.resolve("log");
-    return logs.isCopy(log) && logs.hasOneMember(log);
+    try {
+      return logs.isCopy(log) && logs.hasOneMember(log);
+    } catch (UncheckedIOException _) {
+      // Opening the log deals with the failure.
+      return true;
+    }
   }
 
   public boolean hasLog() {
@@ -140,13 +148,18 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
             || epoch.number() != openedEpoch)) {
       // A log that is opened a second time may have been set aside, with its votes.
       RecoveryEpoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
+      boolean hasBeenOpen = now != null;
       openedEpoch = epoch.number();
       vacated = false;
       change(
           () -> {
+            Path log = folder.resolve("log");
+            if (waitsForReads(log, hasBeenOpen)) {
+              return;
+            }
+            boolean isLost = logs.setAsideIfUnreadable(group, log, members);
             // After a power cut, retrying senders would take most of the core.
             Runnable stepBack = maintenance.goFirst();
-            Path log = folder.resolve("log");
             boolean lacksMembers = members.size() > 1 && logs.hasOneMember(log);
             boolean outgrown =
                 lacksMembers && (settled || logs.growthOf(group, members) == Growth.SHOWN);
@@ -183,12 +196,30 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
                         hasBeenJoined
                             ? Stream.concat(members.stream(), joiners.stream()).toList()
                             : members,
-                        outgrown ? opening.unvouched() : opening,
+                        outgrown || isLost ? opening.unvouched() : opening,
                         snapshotBytes,
                         machine),
                     machine);
             stepBack.run();
           });
+    }
+  }
+
+  /** On a node that has been running, a failed read is more likely to pass than to be damage. */
+  private boolean waitsForReads(Path log, boolean hasBeenOpen) {
+    if (hasBeenOpen) {
+      patientUntilMillis = maintenance.nowMillis() + FAILED_READS_MILLIS;
+    }
+    try {
+      if (maintenance.nowMillis() < patientUntilMillis) {
+        logs.requireReadable(log);
+      }
+      return false;
+    } catch (UncheckedIOException failure) {
+      if (hasBeenOpen) {
+        LOG.warn("{}, so it stays closed for now", failure.getMessage());
+      }
+      return true;
     }
   }
 

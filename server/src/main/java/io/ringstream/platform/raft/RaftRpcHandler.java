@@ -62,6 +62,7 @@ final class RaftRpcHandler {
   private final AtomicBoolean askedForSnapshot = new AtomicBoolean();
   private boolean isShortOfRoom;
   private boolean installed;
+  private volatile boolean isInLeadersCall;
   private volatile long leaderCalledMillis = Long.MIN_VALUE / 2;
   // A commit index that the leader has announced, and since when this member has lagged behind it.
   private volatile long owedIndex = -1;
@@ -110,6 +111,10 @@ final class RaftRpcHandler {
     LogEntryId last = RatisTransport.idOf(request.getCandidateLastEntry());
     if (!epoch.admits(last) || !floorCheck.mayVoteFor(last)) {
       throw new IOException("the candidate may lack entries that were acknowledged");
+    }
+    // Ratis's timer also runs while this member syncs what the leader has brought.
+    if (request.getPreVote() && isInLeadersCall && !leaderWatch.hasLostLeader()) {
+      throw new IOException("the leader is still waiting for this member");
     }
     boolean free = rejoinGuard.votesFreely(RatisTransport.electionTerm(request));
     boolean hasLiveLeader =
@@ -163,8 +168,10 @@ final class RaftRpcHandler {
       throw new IOException("still busy with the leader's last call");
     }
     try {
+      isInLeadersCall = true;
       return handleAlone(call);
     } finally {
+      isInLeadersCall = false;
       following.release();
     }
   }

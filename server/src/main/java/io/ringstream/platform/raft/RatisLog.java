@@ -118,7 +118,8 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
             fence,
             elections,
             this::standing,
-            () -> isSound(false));
+            () -> isSound(false),
+            new CandidacyCheck(this::isStillStalled));
     this.server =
         RaftServer.newBuilder()
             .setServerId(RatisTransport.peerId(endpoint.self()))
@@ -157,7 +158,7 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
             earlyElection::promised);
   }
 
-  void start(boolean trustDisk) throws IOException {
+  void start(boolean trustDisk, boolean acceptsLoss) throws IOException {
     division = server.getDivision(groupId);
     elections.pause();
     server.start();
@@ -170,6 +171,9 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
     }
     if (trustDisk && division().getRaftLog().getNextIndex() > 0) {
       rejoinGuard.waive();
+      if (acceptsLoss) {
+        rejoinGuard.acceptLossAfter(RatisInternals.lastEntry(division()));
+      }
     } else if (epoch.vouched()) {
       rejoinGuard.vouch();
     }
@@ -319,8 +323,20 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
   @Override
   public void reconfigure(List<Integer> wanted, boolean firstIsReady) {
     Set<Integer> members = members();
-    if (isLeader() && !members.isEmpty()) {
-      reconfigurer.reconfigure(members, wanted, firstIsReady, endpoint.loop().nowMillis());
+    long nowMillis = endpoint.loop().nowMillis();
+    boolean isSettled = isLeader() && !members.isEmpty();
+    boolean hasStalled =
+        division().getInfo().isLeader() && reconfigurer.leaveIfStalled(isSettled, nowMillis);
+    if (isSettled && !hasStalled) {
+      reconfigurer.reconfigure(members, wanted, firstIsReady, nowMillis);
+    }
+  }
+
+  private boolean isStillStalled() {
+    try {
+      return reconfigurer.isStillStalled(division().getRaftLog());
+    } catch (IllegalStateException | IllegalArgumentException closed) {
+      return false;
     }
   }
 

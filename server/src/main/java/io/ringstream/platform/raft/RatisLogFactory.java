@@ -129,16 +129,44 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
         if (members.size() == 1) {
           throw new IOException("the log in " + folder + " cannot be read", damage);
         }
-        LOG.warn(
-            "The log in {} cannot be read, and will be copied from the other members: {}",
-            folder,
-            damage.getMessage());
-        RaftReplicaHandle.setAside(folder);
+        setAside(folder, damage);
         return start(group, folder, members, epoch.unvouched(), snapshotBytes, machine);
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  public boolean setAsideIfUnreadable(int group, Path folder, List<Integer> members) {
+    try {
+      requireReadable(folder);
+      return false;
+    } catch (UncheckedIOException failure) {
+      if (!isBadSector(failure, group, members)) {
+        throw failure;
+      }
+      setAside(folder, failure);
+      return true;
+    }
+  }
+
+  @Override
+  public void requireReadable(Path folder) {
+    try {
+      hasOneMember(folder);
+      isCopy(folder);
+    } catch (UncheckedIOException failure) {
+      throw new UncheckedIOException("Cannot read the log in " + folder, failure.getCause());
+    }
+  }
+
+  private static void setAside(Path folder, Exception damage) {
+    LOG.warn(
+        "The log in {} cannot be read, and will be copied from the other members: {}",
+        folder,
+        damage.getMessage());
+    RaftReplicaHandle.setAside(folder);
   }
 
   /**
@@ -289,7 +317,8 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
         new RatisLog<>(
             group, folder, members, epoch, copy, snapshotBytes, machine, endpoint, blocking, room);
     try {
-      log.start(copy == null ? trustsDisk() : trust == DiskTrust.DESPITE_LOSS);
+      boolean acceptsLoss = trust == DiskTrust.DESPITE_LOSS;
+      log.start(copy == null ? trustsDisk() : acceptsLoss, acceptsLoss);
     } catch (IOException | RuntimeException failure) {
       log.close();
       throw failure;
@@ -299,21 +328,26 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     return log;
   }
 
-  /**
-   * A bad sector fails every start, so it counts as damage. But a failed read may also pass, and
-   * strike all members at once. So it counts only if the group has a leader without this member.
-   */
   private LogRecovery plan(int group, Path own, List<Integer> members) throws IOException {
     try {
       return LogRecovery.plan(own, members.size() == 1);
     } catch (IOException | UncheckedIOException failure) {
-      Throwable cause = Throwables.getRootCause(failure);
-      // Only a failed read has no class of its own.
-      if (cause.getClass() == IOException.class && isLedByAnother(group, members)) {
-        throw new CorruptFileException(own, "it cannot be read (" + cause.getMessage() + ")");
+      if (isBadSector(failure, group, members)) {
+        String cause = Throwables.getRootCause(failure).getMessage();
+        throw new CorruptFileException(own, "it cannot be read (" + cause + ")");
       }
       throw failure;
     }
+  }
+
+  /**
+   * A bad sector fails every start, so it counts as damage. But a failed read may also pass, and
+   * strike all members at once. So it counts only if the group has a leader without this member.
+   */
+  private boolean isBadSector(Exception failure, int group, List<Integer> members) {
+    // Only a failed read has no class of its own.
+    return Throwables.getRootCause(failure).getClass() == IOException.class
+        && isLedByAnother(group, members);
   }
 
   private boolean isLedByAnother(int group, List<Integer> members) {

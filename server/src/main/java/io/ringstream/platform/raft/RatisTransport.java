@@ -2,6 +2,7 @@ package io.ringstream.platform.raft;
 
 import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.raft.RaftMessages.ConfirmTerm;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Verb;
 import io.ringstream.platform.raft.RaftMessages.Vote;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -52,6 +54,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisTransport.class);
   private static final String PARAMETER = "ringstream.transport";
   private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long CONFIRM_EVERY_MILLIS = RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS / 2;
 
   private final int group;
   private final Rpc peers;
@@ -66,6 +69,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final FollowerProgress followers = new FollowerProgress();
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
+  private final CandidacyCheck candidacy;
 
   /** Ratis creates this class by its name. It finds the transport among the parameters. */
   public static final class Type implements RpcType {
@@ -89,7 +93,9 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       OpeningFence fence,
       MembershipElections elections,
       Supplier<RejoinGuard.TermAndConfig> standing,
-      BooleanSupplier snapshotIsSound) {
+      BooleanSupplier snapshotIsSound,
+      CandidacyCheck candidacy) {
+    this.candidacy = candidacy;
     this.group = group;
     this.peers = peers;
     this.epoch = epoch;
@@ -135,6 +141,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     elections.unite();
+    candidacy.require(request);
     int voter = addressee(request.getServerRequest());
     Vote vote = await(askVote(voter, request));
     RequestVoteReplyProto reply = replyIn(vote);
@@ -153,12 +160,14 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       await(
           ParallelMemberRpc.until(
               electorates.stream().flatMap(Set::stream).collect(Collectors.toSet()),
-              other -> askVote(other, request).thenApply(RatisTransport::memoryIfGranted),
+              other ->
+                  askVote(other, request)
+                      .thenApply(its -> rejoinGuard.weigh(memoryIfGranted(its), last)),
               Map.of(
                   peers.self(),
                   rejoinGuard.memory(epoch, free, last),
                   voter,
-                  memoryIfGranted(vote)),
+                  rejoinGuard.weigh(memoryIfGranted(vote), last)),
               votes ->
                   electorates.stream().allMatch(members -> VoteCounter.elects(members, votes))));
     }
@@ -232,13 +241,32 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     int member = addressee(header);
     var call = new RaftCall(group, fence.own(), verb, request.toByteArray());
     try {
-      RaftMessages.RaftReply reply = await(fence.call(member, call, TIMEOUT_MILLIS));
+      CompletableFuture<RaftMessages.RaftReply> pending = fence.call(member, call, TIMEOUT_MILLIS);
+      while (!endsWithin(pending, CONFIRM_EVERY_MILLIS)) {
+        followers.keepInTouch(
+            member,
+            term -> fence.call(member, new ConfirmTerm(group, fence.own(), term), TIMEOUT_MILLIS));
+      }
+      RaftMessages.RaftReply reply = await(pending);
       followers.noteData(member, reply.lacksData());
       return reply.proto();
     } catch (IOException failure) {
       joinerChecks.getOrDefault(member, () -> {}).run();
       throw failure;
     }
+  }
+
+  private static boolean endsWithin(CompletableFuture<?> call, long millis) {
+    try {
+      call.get(millis, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException _) {
+      // The caller reads the outcome.
+    }
+    return true;
   }
 
   /** Ratis tries again at once, and would spin for as long as the follower cannot go on. */

@@ -36,6 +36,7 @@ final class RejoinGuard {
   private final Map<Integer, TermAndConfig> heard = new HashMap<>();
   private long votedTerm = -1;
   private volatile @Nullable CopiedLog copy;
+  private volatile @Nullable LogEntryId lossAcceptedAfter;
   private volatile long floorTerm = UNKNOWN;
   private volatile boolean over;
   private volatile boolean vouched;
@@ -63,6 +64,18 @@ final class RejoinGuard {
   void waive() {
     floorTerm = 0;
     end();
+  }
+
+  /** The operator gives up whatever the others had beyond this log, which ends with that entry. */
+  void acceptLossAfter(LogEntryId last) {
+    lossAcceptedAfter = last;
+  }
+
+  /** How another's vote counts for this member, if its log ends with that entry. */
+  VoteCounter.Memory weigh(VoteCounter.Memory vote, LogEntryId last) {
+    return vote == VoteCounter.Memory.EMPTY && last.equals(lossAcceptedAfter)
+        ? VoteCounter.Memory.EMPTY_BUT_WITNESSED
+        : vote;
   }
 
   /**

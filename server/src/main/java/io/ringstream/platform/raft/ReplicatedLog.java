@@ -157,6 +157,17 @@ public interface ReplicatedLog<R> {
         long snapshotBytes,
         ReplicatedStateMachine<R> machine);
 
+    /** Throws {@link java.io.UncheckedIOException} if a read of that log's small files fails. */
+    default void requireReadable(Path folder) {}
+
+    /**
+     * The same, but if the group has a leader without this member, it sets the log aside instead,
+     * and returns true. Blocks.
+     */
+    default boolean setAsideIfUnreadable(int group, Path folder, List<Integer> members) {
+      return false;
+    }
+
     /** Whether the log in that folder, which is not open, would elect its member unasked. */
     default boolean hasOneMember(Path folder) {
       return false;

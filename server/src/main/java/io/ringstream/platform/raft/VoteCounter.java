@@ -25,7 +25,10 @@ public final class VoteCounter {
      * The voter has restarted with an empty log, or with one that is known to have lost entries.
      */
     EMPTY,
-    /** The voter has an empty log too, but a {@link FloorCheck} has let it vote. */
+    /**
+     * The voter has an empty log too, but a {@link FloorCheck} has let it vote, or the operator
+     * accepts the loss.
+     */
     EMPTY_BUT_WITNESSED
   }
 

@@ -14,7 +14,10 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -30,6 +33,10 @@ import org.slf4j.LoggerFactory;
  * after a failed write with a vote that is only in memory. The checksum is in a comment, so Ratis
  * and earlier releases still read the file.
  *
+ * <p>A candidate waits only about a second, which a slow disk outlasts in every term. So if terms
+ * follow each other on such a disk, the file gets a term further ahead, and the votes before that
+ * one need no write. A member that restarts then begins in that term, so it never votes twice.
+ *
  * <pre>
  * #crc32c=CRC32C of the other two lines, in hex
  * term=7
@@ -42,15 +49,26 @@ final class VoteFile implements RaftStorageMetadataFile {
   private static final Pattern FORM =
       Pattern.compile("(?:#.*\n){0,2}term=(\\d{1,18})\nvotedFor=(\\d{0,10})\n");
 
+  static final int RESERVED_TERMS = 32;
+
+  /** A vote takes up to two more syncs, of the folder. */
+  private static final long SLOW_WRITE_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final long SAME_ELECTION_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final Path file;
+  private final LongSupplier nanoClock;
   private final RaftPeerId self;
   private RaftStorageMetadata vote;
+  private long reservedBefore;
+  private OptionalLong slowWriteNanos = OptionalLong.empty();
   private boolean closed;
 
   /** {@code checked} is false for a file without a checksum, which Ratis itself has written. */
   record Stored(long term, boolean checked) {}
 
-  private VoteFile(Path file, RaftPeerId self, RaftStorageMetadata vote) {
+  VoteFile(Path file, RaftPeerId self, RaftStorageMetadata vote, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.file = file;
     this.self = self;
     this.vote = vote;
@@ -60,7 +78,7 @@ final class VoteFile implements RaftStorageMetadataFile {
   @SuppressWarnings("unchecked") // Ratis reads the reference only as a RaftStorageMetadataFile.
   static VoteFile installIn(RaftStorage storage, RaftPeerId self) throws IOException {
     Path file = storage.getStorageDir().getRoot().toPath().resolve(RaftLogVerifier.VOTE);
-    var own = new VoteFile(file, self, storage.getMetadataFile().getMetadata());
+    var own = new VoteFile(file, self, storage.getMetadataFile().getMetadata(), System::nanoTime);
     ((AtomicReference<Object>) fieldOf(fieldOf(storage, "metaFile"), "ref")).set(own);
     return own;
   }
@@ -94,9 +112,19 @@ final class VoteFile implements RaftStorageMetadataFile {
     if (closed) {
       throw new IOException("the log is closed");
     }
-    if (!next.equals(vote)) {
-      write(next);
+    if (next.getTerm() >= reservedBefore && !next.equals(vote)) {
+      long beganNanos = nanoClock.getAsLong();
+      boolean reserves =
+          next.getTerm() > vote.getTerm()
+              && slowWriteNanos.stream().anyMatch(at -> beganNanos - at < SAME_ELECTION_NANOS);
+      write(next, reserves ? next.getTerm() + RESERVED_TERMS : 0);
+      long endedNanos = nanoClock.getAsLong();
+      slowWriteNanos =
+          endedNanos - beganNanos >= SLOW_WRITE_NANOS
+              ? OptionalLong.of(endedNanos)
+              : OptionalLong.empty();
     }
+    vote = next;
   }
 
   /** Writes the vote again if its file is damaged. */
@@ -107,22 +135,25 @@ final class VoteFile implements RaftStorageMetadataFile {
     } catch (IOException damage) {
       if (!closed) {
         LOG.warn("{}; it is written again", damage.getMessage());
-        write(vote);
+        write(vote, reservedBefore > vote.getTerm() ? reservedBefore : 0);
       }
     }
   }
 
-  private void write(RaftStorageMetadata next) throws IOException {
+  /** {@code reserved} is the term to store in place of the vote, or 0. */
+  private void write(RaftStorageMetadata next, long reserved) throws IOException {
+    String text =
+        reserved > 0 ? textOf(reserved, "") : textOf(next.getTerm(), next.getVotedFor().toString());
     try {
       // Closing puts the file in place, so it must not follow a failed write.
       var out = new AtomicFileOutputStream(file.toFile());
-      out.write(textOf(next.getTerm(), next.getVotedFor().toString()).getBytes(ISO_8859_1));
+      out.write(text.getBytes(ISO_8859_1));
       out.close();
       // Any other vote leaves in a reply, and the folder is synced before each of those.
-      if (self.equals(next.getVotedFor())) {
+      if (reserved > 0 || self.equals(next.getVotedFor())) {
         DurableFiles.syncDirectory(requireNonNull(file.getParent()));
       }
-      vote = next;
+      reservedBefore = reserved;
     } catch (IOException | UncheckedIOException failure) {
       if (Thread.currentThread().isInterrupted()) {
         throw new IOException("the log is closing", failure);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +14,31 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class HandOverTest {
   @TempDir private Path folder;
+
+  /** The leader's own reconfigurer is idle, and this one is told that its log stands still. */
+  @Test
+  void aLeaderWhoseLogStallsStepsDownIfItCannotNameASuccessor() throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      var leader = (RatisLog<String>) group.log(group.leaderAmong(FOUNDERS));
+      long term = leader.standing().term();
+      var member = leader.division();
+      var reconfigurer =
+          new GroupReconfigurer(
+              member.getRaftServer(),
+              member.getMemberId().getGroupId(),
+              Runnable::run,
+              () -> -1,
+              () -> Map.of(7, 1L, 8, 1L));
+
+      for (long millis = 0; millis <= StalledLog.STALLED_MILLIS + 200; millis += 100) {
+        reconfigurer.leaveIfStalled(/* canTransfer= */ false, millis);
+      }
+
+      await(() -> leader.standing().term() > term);
+      assertThat(reconfigurer.isStillStalled(member.getRaftLog())).as("it has synced").isFalse();
+    }
+  }
 
   /** A leader names no members while it hands over, and takes no entry. */
   @Test

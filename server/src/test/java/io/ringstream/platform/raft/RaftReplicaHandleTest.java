@@ -3,6 +3,8 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.platform.loop.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ class RaftReplicaHandleTest implements ReplicatedLog.Factory, EventLoop {
   private final RaftReplicaHandle<String, Text> replicaHandle =
       new RaftReplicaHandle<>(0, Path.of("unused"), 0, this, this, Text::new);
   private final List<RecoveryEpoch> opened = new ArrayList<>();
+  private boolean readsFail;
   private boolean goesFirst;
   private boolean openedFirst;
 
@@ -37,6 +40,27 @@ class RaftReplicaHandleTest implements ReplicatedLog.Factory, EventLoop {
 
     assertThat(openedFirst).isTrue();
     assertThat(goesFirst).isFalse();
+  }
+
+  @Test
+  void aLogThatWasOpenStaysClosedWhileReadsFail() {
+    replicaHandle.take(MEMBERS, RecoveryEpoch.FIRST);
+    readsFail = true;
+    replicaHandle.take(MEMBERS, RecoveryEpoch.FIRST);
+    replicaHandle.take(MEMBERS, RecoveryEpoch.FIRST);
+    assertThat(replicaHandle.taken()).isEmpty();
+
+    readsFail = false;
+    replicaHandle.take(MEMBERS, RecoveryEpoch.FIRST);
+
+    assertThat(opened).hasSize(2);
+  }
+
+  @Override
+  public void requireReadable(Path folder) {
+    if (readsFail) {
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
   }
 
   @Override

@@ -162,10 +162,7 @@ class TwoFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a majority of empty disks stops the controller, whatever the operator vouches for",
-      withExceptions = KnownBug.class)
-  void theOneDiskWithEverythingLeadsTwoEmptyOnesOnceItIsVouchedFor(@TempDir Path folder)
+  void theOneDiskWithEverythingLeadsTwoEmptyOnesOnceTheLossIsAccepted(@TempDir Path folder)
       throws Exception {
     try (var group = new InProcessGroup(folder)) {
       group.found();
@@ -178,9 +175,13 @@ class TwoFaultsTest {
       group.stop(0);
       group.trust = DiskTrust.LATEST;
       group.open(0, RecoveryEpoch.ONLY);
+      // Its own latest disk may lack what the other two had committed.
+      assertThat(elects(group, FOUNDERS, SEVERAL_ELECTIONS_MILLIS)).isFalse();
 
-      KnownBug.showsIn(
-          () -> assertThat(elects(group, FOUNDERS, SEVERAL_ELECTIONS_MILLIS)).isTrue());
+      group.stop(0);
+      group.trust = DiskTrust.DESPITE_LOSS;
+      group.open(0, RecoveryEpoch.ONLY);
+
       group.awaitText(FOUNDERS, "first ");
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,14 +31,34 @@ class UnreadableLogTest {
       assertThat(file).exists();
 
       group.network = InProcessGroup.Network.SOUND;
-      InProcessGroup.await(() -> opens(group));
+      InProcessGroup.await(() -> succeeds(() -> group.open(0, RecoveryEpoch.ONLY)));
       group.awaitText(FOUNDERS, "first ");
     }
   }
 
-  private static boolean opens(InProcessGroup group) {
+  @Test
+  void soItIsIfItsListOfMembersCannotBeRead(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      group.stop(0);
+      Path own = RaftLogVerifier.foldersIn(group.folderOf(0)).getFirst();
+      Path file = own.resolve(RaftLogVerifier.MEMBERS);
+      Files.delete(file);
+      Files.createDirectory(file);
+
+      group.network = (from, _, _) -> from != 0;
+      assertThatThrownBy(() -> group.taker(0, FOUNDERS, List.of()).opens(null))
+          .hasMessageContaining(group.folderOf(0).toString());
+
+      group.network = InProcessGroup.Network.SOUND;
+      InProcessGroup.await(() -> succeeds(() -> group.taker(0, FOUNDERS, List.of()).opens(null)));
+      group.awaitText(FOUNDERS, "first ");
+    }
+  }
+
+  private static boolean succeeds(Runnable opening) {
     try {
-      group.open(0, RecoveryEpoch.ONLY);
+      opening.run();
       return true;
     } catch (UncheckedIOException noLeaderYet) {
       return false;
