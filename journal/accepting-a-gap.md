@@ -36,6 +36,7 @@ The first was found by `AcceptedGapIT`, and the others by reading.
 - That the survivor's last entry could be the new epoch's floor. It may be a deposed leader's, and never committed. A returning snapshot at a lower index would then pass as part of the log.
 - That the survivor holds only acknowledged links. A deposed leader's last entry has other links than those that were acknowledged at its positions. Dropping the entry could lose acknowledged links, since nothing tells the two cases apart.
   So it is kept, and whatever remembers positions is told: cursors expire, backups share no page, watches read the range again, and older alerts show no link from it.
+  That left out jobs and other shards, so [the controller now tells the two cases apart](bugs/a-gap-kept-a-deposed-leaders-batch.md).
 - That the count could always be exact. A restarted replica applies only what it knows to be committed. It now applies its whole log if that ends in the floor's term. After a change of leader the status can only give a bound.
 
 ## What was not built

@@ -44,6 +44,11 @@ public record ShardEpoch(
     return gaps.isEmpty() ? gaps : gaps.stream().filter(gap -> !gap.beginsEpoch()).toList();
   }
 
+  /** See {@link ShardGap#supersededBy}. */
+  public List<TermStart> supersedingTerms() {
+    return gaps.stream().map(ShardGap::supersededBy).filter(Objects::nonNull).toList();
+  }
+
   /** The gap with which this epoch began, if it began with one. */
   public Optional<ShardGap> firstGap() {
     return gaps.stream().filter(gap -> gap.beginsEpoch() && gap.epoch() == number).findFirst();

@@ -337,7 +337,11 @@ public final class LocalShardReplicas {
    */
   private ShardStateMachine newMachine(int shard) {
     ClusterMetadata metadata = metadataCache.metadata();
-    var machine = new ShardStateMachine(folder(shard), metadata.placements().routing().founded());
+    var machine =
+        new ShardStateMachine(
+            folder(shard),
+            metadata.placements().routing().founded(),
+            metadata.placements().placement(shard).epoch().supersedingTerms());
     boolean canGetAllJobs =
         metadata.membership().members().size() > 1
             || metadataCache.archive().jobs().last() >= metadata.jobs().retired();

@@ -178,6 +178,7 @@ class ActiveControllerTest {
                   empty,
                   fences.getFirst(),
                   null,
+                  null,
                   null));
       commitFor(200);
     }

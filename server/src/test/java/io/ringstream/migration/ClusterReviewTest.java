@@ -58,7 +58,9 @@ class ClusterReviewTest {
     commit(
         next ->
             next.advance(
-                List.of(new ShardProgress(new LogEntryId(1, 1), 100, 0, 0, new long[] {7}))));
+                List.of(
+                    new ShardProgress(
+                        new LogEntryId(1, 1), 100, 0, 0, new long[] {7}, List.of()))));
     cut(30);
     commit(next -> FeatureLevelUpdater.finalizeAt(next, FeatureLevels.THIRD));
   }

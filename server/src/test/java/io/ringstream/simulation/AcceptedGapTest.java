@@ -241,6 +241,29 @@ class AcceptedGapTest {
     assertCounts(ALL);
   }
 
+  @Test
+  void aCutDoesNotDropLaterLinksThatADeposedLeaderHadAtEarlierPositions() {
+    start(1, true);
+    var late = new ArrayList<Integer>();
+    loseTwoDisks(
+        false,
+        third,
+        () -> {
+          IntStream.range(BEFORE, ALL - 20).forEach(this::save);
+          late.addAll(absent());
+          ask(node -> node.jobs().place(Job.Kind.CUT, "all", "true", null, ADMIN));
+          world.runFor(20 * SECOND);
+          late.forEach(this::save);
+          assertCounts(late.size());
+        });
+    accept(awaitOffer().group(3));
+
+    late.forEach(this::save);
+
+    assertThat(late).isNotEmpty();
+    assertCounts(late.size());
+  }
+
   private void loseTwoDisksWhileTheThirdFetches() {
     IntStream.range(0, BEFORE).forEach(this::save);
     world.runFor(SECOND);
@@ -287,12 +310,23 @@ class AcceptedGapTest {
   }
 
   private void loseTwoDisks(boolean onlyPausesTheThird) {
+    loseTwoDisks(
+        onlyPausesTheThird,
+        gateway,
+        () -> {
+          IntStream.range(BEFORE, ALL).forEach(leaf -> watermarks.add(save(leaf)));
+          assertCounts(ALL);
+        });
+  }
+
+  private void loseTwoDisks(
+      boolean onlyPausesTheThird, Host takerOfTheLast, Runnable whileTheThirdIsAway) {
     IntStream.range(0, BEFORE).forEach(leaf -> watermarks.add(save(leaf)));
     // If the third leads, its log ends with links that the shard will put at other positions.
     firstTwo.forEach(host -> host.life().pause(300 * MILLI));
     for (int leaf = ALL - 20; leaf < ALL; leaf++) {
       Batch batch = batchOf(leaf);
-      fleet.ask(gateway, node -> node.links().save(batch), _ -> {}, _ -> {});
+      fleet.ask(takerOfTheLast, node -> node.links().save(batch), _ -> {}, _ -> {});
     }
     world.runFor(250 * MILLI);
     long backMicros = world.nowMicros() + 60 * SECOND;
@@ -302,8 +336,7 @@ class AcceptedGapTest {
       third.kill(false);
     }
     world.runFor(5 * SECOND);
-    IntStream.range(BEFORE, ALL).forEach(leaf -> watermarks.add(save(leaf)));
-    assertCounts(ALL);
+    whileTheThirdIsAway.run();
     assertThat(world.nowMicros()).isLessThan(backMicros);
     firstTwo.forEach(host -> host.disk().backUp());
     fleet.wipeAtOnce(firstTwo);

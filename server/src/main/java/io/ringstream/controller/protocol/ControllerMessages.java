@@ -28,6 +28,7 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.config.NodeAddress;
@@ -210,6 +211,7 @@ public final class ControllerMessages {
    * @param fence from the last reply. Without the current one, {@code end} is not counted.
    * @param behind the replicas that the leader has not waited for; null if there are none
    * @param incomplete those that have yet to fetch the links before a snapshot; null likewise
+   * @param terms the shard's latest, while a replica that is behind may have a deposed leader's log
    */
   public record ReportShardProgress(
       int node,
@@ -223,7 +225,8 @@ public final class ControllerMessages {
       long[] emptyBatches,
       @Nullable FencingToken fence,
       @Since(FeatureLevels.THIRD) @Nullable List<Integer> behind,
-      @Since(FeatureLevels.FOURTH) @Nullable List<Integer> incomplete)
+      @Since(FeatureLevels.FOURTH) @Nullable List<Integer> incomplete,
+      @Since(FeatureLevels.FOURTH) @Nullable List<TermStart> terms)
       implements RpcRequest<ShardProgressResponse> {
     /** A report of a shard that has had no batch without links. */
     public ReportShardProgress(
@@ -247,6 +250,7 @@ public final class ControllerMessages {
           demand,
           new long[0],
           fence,
+          null,
           null,
           null);
     }

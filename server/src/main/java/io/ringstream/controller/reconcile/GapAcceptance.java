@@ -140,7 +140,11 @@ public record GapAcceptance(NodeLiveness liveness) {
                     Math.min(to, appliedPositions(holders, shard, kept)),
                     to,
                     kept,
-                    pendingState.watermark() + 1));
+                    pendingState.watermark() + 1,
+                    pendingState
+                        .startOfTermAfter(shard, kept.term())
+                        .filter(_ -> pendingState.metadata().featureLevel() >= FeatureLevels.FOURTH)
+                        .orElse(null)));
   }
 
   /** Empty unless every holder is up, and all that stay are stuck at the same position. */

@@ -8,6 +8,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.raft.LogEntryId;
@@ -78,6 +79,7 @@ public record ControllerState(
    *     watermark range that the controller has discarded
    * @param freeze where the rings stand while a job's switch is being decided
    * @param emptyBatches how many of the positions were taken by batches without links
+   * @param terms the latest of each shard that acknowledges links without one of its replicas
    */
   public record Ledger(
       long watermark,
@@ -86,8 +88,10 @@ public record ControllerState(
       Map<Long, RingCheckpoint> checkpoints,
       List<LogEntryId> acknowledged,
       @Nullable RingFreeze freeze,
-      long emptyBatches) {
+      long emptyBatches,
+      @Since(FeatureLevels.FOURTH) Map<Integer, List<TermStart>> terms) {
     public Ledger {
+      terms = Objects.requireNonNullElse(terms, Map.of());
       // A ledger that was stored before Raft epochs existed lacks this field.
       acknowledged = acknowledged.isEmpty() ? unknownEntries(positions.length) : acknowledged;
     }
@@ -100,7 +104,7 @@ public record ControllerState(
         Map<Long, RingCheckpoint> checkpoints,
         List<LogEntryId> acknowledged,
         @Nullable RingFreeze freeze) {
-      this(watermark, positions, stamps, checkpoints, acknowledged, freeze, 0);
+      this(watermark, positions, stamps, checkpoints, acknowledged, freeze, 0, Map.of());
     }
 
     public static Ledger empty(int shards) {

@@ -12,6 +12,7 @@ import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.ShardPositions;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's next state, which one round modifies and then commits. */
@@ -32,6 +34,7 @@ public final class NextControllerState {
   private final List<List<WatermarkRange>> unloggedWatermarks;
   private final Map<Long, RingCheckpoint> checkpoints;
   private final List<LogEntryId> acknowledged;
+  private final Map<Integer, List<TermStart>> terms;
   private final AuditEntryBuilder audit;
   private final PendingRevisions revisions;
   private final List<WatchLogRecord> watchChanges = new ArrayList<>();
@@ -63,6 +66,7 @@ public final class NextControllerState {
     this.positions = before.ledger().positions().clone();
     this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
     this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
+    this.terms = new TreeMap<>(before.ledger().terms());
     this.checkpoints = new TreeMap<>(before.ledger().checkpoints());
   }
 
@@ -274,6 +278,7 @@ public final class NextControllerState {
       if (progress.end() > positions[shard]
           || progress.entry().isAtLeast(acknowledged.get(shard))) {
         acknowledged.set(shard, progress.entry());
+        terms.compute(shard, (_, _) -> progress.terms().isEmpty() ? null : progress.terms());
       }
       var unlogged = new ArrayList<>(unloggedWatermarks.get(shard));
       unlogged.removeIf(range -> range.to() <= progress.stampedThrough());
@@ -286,6 +291,15 @@ public final class NextControllerState {
       }
       unloggedWatermarks.set(shard, unlogged);
     }
+  }
+
+  /** A position from which no acknowledged link of that shard is of that term or an earlier one. */
+  public Optional<TermStart> startOfTermAfter(int shard, long term) {
+    return Stream.concat(
+            terms.getOrDefault(shard, List.of()).stream(),
+            Stream.of(new TermStart(acknowledged.get(shard).term(), positions[shard])))
+        .filter(start -> start.term() > term)
+        .findFirst();
   }
 
   /** How many positions were taken by batches without links. */
@@ -339,7 +353,14 @@ public final class NextControllerState {
 
   private ControllerState.Ledger ledger() {
     return new ControllerState.Ledger(
-        watermark, positions, unloggedWatermarks, checkpoints, acknowledged, freeze, emptyBatches);
+        watermark,
+        positions,
+        unloggedWatermarks,
+        checkpoints,
+        acknowledged,
+        freeze,
+        emptyBatches,
+        terms);
   }
 
   private MetadataUpdate revision(ClusterMetadata next) {

@@ -1,8 +1,11 @@
 package io.ringstream.controller.state;
 
 import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcException;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -14,12 +17,17 @@ import java.util.stream.LongStream;
  * @param leader a node that has the links before {@code end}
  */
 public record ShardProgress(
-    LogEntryId entry, long end, long stampedThrough, int leader, long[] emptyBatches) {
+    LogEntryId entry,
+    long end,
+    long stampedThrough,
+    int leader,
+    long[] emptyBatches,
+    List<TermStart> terms) {
   public static final ShardProgress NONE =
       new ShardProgress(LogEntryId.NONE, 0, 0, RpcException.NOBODY);
 
   public ShardProgress(LogEntryId entry, long end, long stampedThrough, int leader) {
-    this(entry, end, stampedThrough, leader, new long[0]);
+    this(entry, end, stampedThrough, leader, new long[0], List.of());
   }
 
   /** How many of the positions from {@code from} up to {@code end} hold no link. */
@@ -39,6 +47,9 @@ public record ShardProgress(
         Math.max(known.end, report.end()),
         Math.max(known.stampedThrough, report.stampedThrough()),
         report.end() >= known.end ? report.node() : known.leader,
-        report.end() >= known.end ? report.emptyBatches() : known.emptyBatches);
+        report.end() >= known.end ? report.emptyBatches() : known.emptyBatches,
+        report.end() >= known.end
+            ? Objects.requireNonNullElse(report.terms(), List.of())
+            : known.terms);
   }
 }

@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.collect.Sets;
 import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -67,6 +68,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   private final Path folder;
   private final int shards;
+  private final List<TermStart> supersedingTerms;
   private final Object asideLock = new Object();
   private final ProducerDedupTable producers = new ProducerDedupTable();
   private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
@@ -121,6 +123,12 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       @Since(FeatureLevels.THIRD) @Nullable WatermarkRange gap) {}
 
   public ShardStateMachine(Path folder, int shards) {
+    this(folder, shards, List.of());
+  }
+
+  /** It skips the batches that those terms rule out, which a log keeps only after a gap. */
+  public ShardStateMachine(Path folder, int shards, List<TermStart> supersedingTerms) {
+    this.supersedingTerms = supersedingTerms;
     this.folder = folder;
     this.shards = shards;
   }
@@ -263,17 +271,20 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
         stamp(range);
       }
     }
-    if (entry.fragments().isEmpty()) {
+    long endBefore = store().end();
+    boolean isRuledOut = supersedingTerms.stream().anyMatch(it -> it.rulesOut(term, endBefore));
+    if (entry.fragments().isEmpty() || isRuledOut) {
       abandon();
     }
-    long endBefore = store().end();
     WatermarkRange gap = entry.gap();
     if (gap != null) {
       closeGap(gap);
     }
     var outcomes = new ArrayList<AppendResult>();
-    entry.mergedBatches().forEach(mergedBatch -> outcomes.addAll(apply(mergedBatch)));
-    entry.fragments().forEach(fragment -> outcomes.add(apply(fragment)));
+    if (!isRuledOut) {
+      entry.mergedBatches().forEach(mergedBatch -> outcomes.addAll(apply(mergedBatch)));
+      entry.fragments().forEach(fragment -> outcomes.add(apply(fragment)));
+    }
     if (store().end() > endBefore) {
       history = history.after(term, bytes, endBefore);
       if (unsettled == null) {
@@ -397,7 +408,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     }
     synchronized (asideLock) {
       setSalvagedAside();
-      var second = new ShardStateMachine(folder.resolve(SALVAGED), shards);
+      var second = new ShardStateMachine(folder.resolve(SALVAGED), shards, supersedingTerms);
       second.open(snapshot);
       entries.forEachRemaining(
           entry -> {

@@ -11,6 +11,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ShardProgressRespons
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.LaggingReplicas;
 import io.ringstream.metadata.ShardGap;
+import io.ringstream.metadata.TermStart;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -33,6 +34,7 @@ import io.ringstream.shard.state.MergedBatches;
 import io.ringstream.shard.state.ProducerDedupTable;
 import io.ringstream.shard.state.RetryCheck;
 import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.TermHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -57,6 +59,10 @@ public final class ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final int MANY_BATCHES = 8;
+
+  /** Each round of the controller stores them, for as long as a replica is behind. */
+  private static final int REPORTED_TERMS = 8;
+
   private static final long REPORT_TIMEOUT_MILLIS = 2_000;
   private static final long STORE_WATERMARKS_WITHIN_MILLIS = 500;
 
@@ -516,7 +522,10 @@ public final class ShardLeader {
             progress.emptyBatches(),
             fence,
             reportedBehind.isEmpty() ? null : reportedBehind,
-            reportedIncomplete.isEmpty() ? null : reportedIncomplete);
+            reportedIncomplete.isEmpty() ? null : reportedIncomplete,
+            reportedBehind.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH
+                ? null
+                : latestTerms());
     loop.when(
         controller.report(report, REPORT_TIMEOUT_MILLIS),
         covered -> {
@@ -527,6 +536,13 @@ public final class ShardLeader {
           reporting = false;
           proceed();
         });
+  }
+
+  private List<TermStart> latestTerms() {
+    List<TermHistory.Term> all = machine.history().terms();
+    return all.subList(Math.max(0, all.size() - REPORTED_TERMS), all.size()).stream()
+        .map(term -> new TermStart(term.number(), term.from()))
+        .toList();
   }
 
   private void covered(ShardProgressResponse covered, long linksReported) {
