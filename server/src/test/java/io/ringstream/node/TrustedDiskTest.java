@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ringstream.KnownBug;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.DiskTrust;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrustedDiskTest {
   @TempDir private Path data;
@@ -92,6 +94,22 @@ class TrustedDiskTest {
     now = now.plus(TrustedDisk.CODE_LASTS).plusSeconds(1);
 
     assertThat(start(DiskTrust.LATEST, code).trustDisk()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot from between the refusal and the start has the code for an hour",
+      withExceptions = KnownBug.class)
+  void aSnapshotThatStillHasTheCodeIsNotVouchedForAtOnce() throws IOException {
+    String code = codeFor(DiskTrust.LATEST);
+    Path file = data.resolve(TrustedDisk.CODE_FILE);
+    byte[] snapshot = Files.readAllBytes(file);
+    start(DiskTrust.LATEST, code);
+    Files.write(file, snapshot);
+
+    boolean isTrusted = start(DiskTrust.LATEST, code).trustDisk();
+
+    KnownBug.showsIn(() -> assertThat(isTrusted).isFalse());
   }
 
   private NodeConfig prepare(DiskTrust trust) throws IOException {
