@@ -512,6 +512,7 @@ paths:
       description: |
         All pages are of one watermark. Together they have each member once, and one stored link
         fewer than members, which join them all. A link may name members of other pages.
+        A page may be short, as when its links have many tags, and only a null `next` ends the listing.
       parameters:
         - $ref: "#/components/parameters/Entity"
         - name: limit

@@ -17,10 +17,13 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.service.ChangeFeeds;
 import io.ringstream.service.ReplyMemory;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,9 +42,36 @@ public record ChangeReader(
 
   private static final int BYTES_PER_ROW = 300;
 
-  private record Shown(StoredStep step, List<ChangedGroup> groups) {
+  /** The heap for a page's links. A full step needs less, unless taggings have added many tags. */
+  private static final long MAX_LINK_BYTES = 32 << 20;
+
+  private static final Comparator<ChangedGroup> KEPT_FIRST =
+      Comparator.comparing((ChangedGroup it) -> it.was().size() > 1)
+          .thenComparingLong(ChangedGroup::size)
+          .reversed();
+
+  private record Shown(StoredStep step, List<ChangedGroup> groups, long omitted) {
     Stream<Long> links() {
       return groups.stream().flatMap(group -> group.links().stream());
+    }
+
+    /**
+     * A step cannot be read in parts. So its groups keep one link each, and the least are omitted.
+     */
+    Shown within(int maxLinks) {
+      if (links().count() <= maxLinks) {
+        return this;
+      }
+      var kept =
+          new HashSet<>(
+              groups.stream().sorted(KEPT_FIRST).limit(maxLinks).map(ChangedGroup::id).toList());
+      return new Shown(
+          step,
+          groups.stream()
+              .filter(it -> kept.contains(it.id()))
+              .map(it -> new ChangedGroup(it.id(), it.size(), it.was(), it.links().subList(0, 1)))
+              .toList(),
+          omitted + groups.size() - kept.size());
     }
   }
 
@@ -67,42 +97,59 @@ public record ChangeReader(
                             endpoint
                                 .loop()
                                 .submitReadOnly(
-                                    () -> page(metadata, stored, after, minSize, memory))));
+                                    () ->
+                                        page(
+                                            shardsAt(metadata, stored, memory),
+                                            stored,
+                                            after,
+                                            minSize,
+                                            Integer.MAX_VALUE))));
   }
 
-  private CompletableFuture<Changes> page(
-      ClusterMetadata metadata, StoredSteps stored, long after, long minSize, ReplyMemory memory) {
+  /** Only the first step is cut down to {@code maxLinks}. A later one waits for the next page. */
+  static CompletableFuture<Changes> page(
+      StageAndShardReader shards, StoredSteps stored, long after, long minSize, int maxLinks) {
     var shown = new ArrayList<Shown>();
     var addresses = new ArrayList<Long>();
     while (shown.size() < stored.steps().size() && addresses.size() < PAGE_LINKS) {
-      StoredStep step = stored.steps().get(shown.size());
-      List<ChangedGroup> groups =
-          groupsOf(step).stream().filter(it -> it.size() >= minSize).toList();
-      memory.add(BYTES_PER_ROW * (1 + groups.stream().mapToLong(it -> 1 + it.was().size()).sum()));
-      shown.add(new Shown(step, groups));
-      shown.getLast().links().forEach(addresses::add);
+      Shown next = show(stored.steps().get(shown.size()), minSize);
+      if (shown.isEmpty()) {
+        next = next.within(maxLinks);
+      } else if (addresses.size() + next.links().count() > maxLinks) {
+        break;
+      }
+      shards
+          .memory()
+          .add(
+              BYTES_PER_ROW
+                  * (1 + next.groups().stream().mapToLong(it -> 1 + it.was().size()).sum()));
+      shown.add(next);
+      next.links().forEach(addresses::add);
     }
     long watermark =
         shown.size() < stored.steps().size() ? shown.getLast().step().to() : stored.watermark();
-    return shardsAt(metadata, stored, memory)
-        .links(addresses, stored.readAt())
+    return shards
+        .linksWithin(addresses, stored.readAt(), MAX_LINK_BYTES)
         .thenApply(
             links -> {
               Iterator<Link> next = links.iterator();
               return new Changes(
                   Math.max(after, watermark),
                   shown.stream().map(it -> describe(it, next)).toList());
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                RpcException.cause(failure) instanceof StageAndShardReader.TooLong tooLong
+                    ? page(shards, stored, after, minSize, tooLong.fewerThan(addresses.size()))
+                    : CompletableFuture.failedFuture(failure));
   }
 
-  /** A step cannot be read in parts, so it must fit a reply even if its links are long. */
-  private static List<ChangedGroup> groupsOf(StoredStep step) {
-    List<ChangedGroup> groups = ChangedGroup.decode(step.groups());
-    return groups.stream().mapToInt(group -> group.links().size()).sum() <= Changes.MAX_ROWS
-        ? groups
-        : groups.stream()
-            .map(it -> new ChangedGroup(it.id(), it.size(), it.was(), it.links().subList(0, 1)))
-            .toList();
+  private static Shown show(StoredStep step, long minSize) {
+    Shown all =
+        new Shown(step, ChangedGroup.decode(step.groups()), step.omitted())
+            .within(Changes.MAX_ROWS);
+    return new Shown(
+        step, all.groups().stream().filter(it -> it.size() >= minSize).toList(), all.omitted());
   }
 
   private StageAndShardReader shardsAt(
@@ -136,6 +183,6 @@ public record ChangeReader(
               group.added(),
               group.links().stream().map(_ -> links.next()).toList()));
     }
-    return new Changes.Step(step.from(), step.to(), null, step.omitted(), groups);
+    return new Changes.Step(step.from(), step.to(), null, shown.omitted(), groups);
   }
 }

@@ -30,6 +30,11 @@ final class GroupMemberLister {
   /** The members of a page that would not be full in time. */
   private static final int SHORT_PAGE = 1_000;
 
+  /**
+   * The heap for the links of a tree's page. A full page needs less, unless they have many tags.
+   */
+  private static final long MAX_TREE_BYTES = 8 << 20;
+
   private final StageAndShardReader queryContext;
   private final CursorSigner seal;
   private final int limit;
@@ -140,7 +145,7 @@ final class GroupMemberLister {
     return new GroupMemberExpansion(queryContext, count, withTreeLinks).expand(cursor.rest());
   }
 
-  /** Makes a page of the single members with which the ranges begin. */
+  /** Makes a page of the single members with which the ranges begin, or of as many as fit. */
   private CompletableFuture<Answer.Tree> name(
       StageAndShardReader reader, GroupMemberCursor cursor, List<GroupMemberRange> ranges) {
     List<GroupMemberRange.Single> listed =
@@ -151,9 +156,19 @@ final class GroupMemberLister {
     GroupMemberCursor after = cursor.withRest(ranges.subList(listed.size(), ranges.size()));
     List<Long> addresses = listed.stream().map(GroupMemberRange.Single::address).toList();
     return (withTreeLinks
-            ? reader.links(addresses, cursor.listingSnapshot().watermark())
+            ? reader.linksWithin(addresses, cursor.listingSnapshot().watermark(), MAX_TREE_BYTES)
             : reader.bareLinks(addresses))
-        .thenApply(fetched -> answer(listed, fetched, after));
+        .thenApply(fetched -> answer(listed, fetched, after))
+        .exceptionallyCompose(
+            failure -> {
+              if (!(RpcException.cause(failure) instanceof StageAndShardReader.TooLong tooLong)) {
+                return failedFuture(failure);
+              }
+              long members =
+                  listed.stream().filter(GroupMemberRange.Entity.class::isInstance).count();
+              return expand(cursor, tooLong.fewerThan((int) members))
+                  .thenCompose(fewer -> name(reader, cursor, fewer));
+            });
   }
 
   private Answer.Tree answer(

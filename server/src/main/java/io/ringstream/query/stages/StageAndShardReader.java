@@ -69,7 +69,47 @@ record StageAndShardReader(
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */
   CompletableFuture<List<Link>> links(List<Long> addresses, long watermark) {
-    return fetchAll(addresses, true, watermark, (_, link) -> link);
+    return linksWithin(addresses, watermark, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #links}, but fails with {@link TooLong} once they take more than that much heap.
+   */
+  CompletableFuture<List<Link>> linksWithin(List<Long> addresses, long watermark, long maxBytes) {
+    return fetchAll(addresses, true, watermark, (_, link) -> link, maxBytes);
+  }
+
+  /** The links do not fit. Their memory has been given back. */
+  static final class TooLong extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** Some slack makes it likely that the next try is the last. */
+    private static final double SLACK = 0.75;
+
+    private final double share;
+
+    private TooLong(double share) {
+      super(null, null, false, false);
+      this.share = share;
+    }
+
+    /** How many to ask for in place of that many. It is fewer, but at least one. */
+    int fewerThan(int count) {
+      return Math.max(1, (int) (count * share * SLACK));
+    }
+  }
+
+  /** The links of one answer, as they arrive from the shards. */
+  private static final class Arrived {
+    final Map<Long, Link> links = new HashMap<>();
+    final long maxBytes;
+    final long maxFetchBytes;
+    long bytes;
+
+    Arrived(long maxBytes, int shards) {
+      this.maxBytes = maxBytes;
+      this.maxFetchBytes = Math.min(MAX_FETCH_BYTES, maxBytes / Math.max(1, shards));
+    }
   }
 
   /**
@@ -88,7 +128,8 @@ record StageAndShardReader(
                 ends.contains(LinkAddress.dstOf(at)) ? link.dst() : "",
                 link.time(),
                 "",
-                List.of()));
+                List.of()),
+        Long.MAX_VALUE);
   }
 
   BaseReader base() {
@@ -110,18 +151,22 @@ record StageAndShardReader(
   }
 
   private CompletableFuture<List<Link>> fetchAll(
-      List<Long> addresses, boolean whole, long watermark, BiFunction<Long, Link, Link> keep) {
+      List<Long> addresses,
+      boolean whole,
+      long watermark,
+      BiFunction<Long, Link, Link> keep,
+      long maxBytes) {
     var positionsByShard = new TreeMap<Integer, TreeSet<Long>>();
     for (long address : addresses) {
       positionsByShard
           .computeIfAbsent(LinkAddress.shard(address), _ -> new TreeSet<>())
           .add(LinkAddress.position(address));
     }
-    var found = new HashMap<Long, Link>();
+    var found = new Arrived(maxBytes, positionsByShard.size());
+    int count = positionsByShard.values().stream().mapToInt(Set::size).sum();
     var fetches = new ArrayList<CompletableFuture<Boolean>>();
     // All at once, so that a question that does not fit is refused before it has begun.
-    memory.add(
-        (long) USUAL_LINK_BYTES * positionsByShard.values().stream().mapToInt(Set::size).sum());
+    memory.add((long) USUAL_LINK_BYTES * count);
     positionsByShard.forEach(
         (shard, positions) -> {
           for (List<Long> some : Iterables.partition(positions, Fetch.MAX_LINKS)) {
@@ -138,10 +183,15 @@ record StageAndShardReader(
         });
     return Futures.all(fetches)
         .thenApply(
-            _ ->
-                addresses.stream()
-                    .map(at -> requireNonNull(found.get(LinkAddress.linkOf(at))))
-                    .toList());
+            _ -> {
+              if (found.bytes > maxBytes) {
+                memory.add(-found.bytes);
+                throw new TooLong((double) maxBytes / found.bytes * found.links.size() / count);
+              }
+              return addresses.stream()
+                  .map(at -> requireNonNull(found.links.get(LinkAddress.linkOf(at))))
+                  .toList();
+            });
   }
 
   /**
@@ -149,7 +199,7 @@ record StageAndShardReader(
    * links are larger, the rest are asked for once there is memory for as many more of that size.
    */
   private CompletableFuture<Boolean> fetch(
-      Fetch request, BiFunction<Long, Link, Link> keep, Map<Long, Link> found) {
+      Fetch request, BiFunction<Long, Link, Link> keep, Arrived found) {
     long[] positions = request.positions();
     return askShard(request.shard(), request)
         .whenComplete((_, _) -> memory.add(-request.maxBytes()))
@@ -160,14 +210,17 @@ record StageAndShardReader(
               for (int i = 0; i < count; i++) {
                 long address = LinkAddress.of(request.shard(), positions[i]);
                 Link kept = keep.apply(address, fetched.links().get(i));
-                found.put(address, kept);
+                found.links.put(address, kept);
                 keptBytes += HeapSize.of(kept);
               }
-              long[] rest = Arrays.copyOfRange(positions, count, positions.length);
+              found.bytes += keptBytes;
+              int end = found.bytes > found.maxBytes ? count : positions.length;
+              long[] rest = Arrays.copyOfRange(positions, count, end);
               int restBytes =
                   (int)
                       Math.min(
-                          MAX_FETCH_BYTES, (keptBytes / count + USUAL_LINK_BYTES) * rest.length);
+                          found.maxFetchBytes,
+                          (keptBytes / count + USUAL_LINK_BYTES) * rest.length);
               memory.add(keptBytes + restBytes);
               if (rest.length == 0) {
                 return completedFuture(true);
