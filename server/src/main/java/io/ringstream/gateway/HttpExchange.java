@@ -479,20 +479,13 @@ final class HttpExchange {
 
   private HttpReply answer(AdmittedRequest call, Object value) {
     try {
-      // The reply's memory is held until the client has read it. Only a request that changed
-      // nothing can still be refused.
-      LongConsumer reserve =
-          bytes -> {
-            if (bytes > FREE_REPLY_BYTES && call.route().onlyReads()) {
-              call.claim().growTo(bytes);
-            }
-          };
+      LongConsumer reserve = bytes -> reserveReply(call, bytes);
       HttpReply reply =
           value instanceof HttpReply ready
               ? ready
               : HttpReply.json(call.route().status(), value, reserve);
-      reserve.accept(reply.body().length);
-      call.claim().shrinkTo(reply.body().length);
+      reserve.accept(reply.body().heldBytes());
+      call.claim().shrinkTo(reply.body().heldBytes());
       if (attempt != null) {
         attempt.saved();
         tellPhases(call, attempt, value);
@@ -502,6 +495,25 @@ final class HttpExchange {
       return reply;
     } catch (RuntimeException e) {
       return problem(e);
+    }
+  }
+
+  /**
+   * The reply's memory is held until the client has read it. A request that may have changed
+   * something can no longer be refused, so without room it is left in doubt.
+   */
+  private void reserveReply(AdmittedRequest call, long bytes) {
+    try {
+      if (bytes > FREE_REPLY_BYTES) {
+        call.claim().growTo(bytes);
+      }
+    } catch (Refusal noRoom) {
+      if (call.route().onlyReads()) {
+        throw noRoom;
+      } else if (written == null) {
+        throw Refusal.unavailable(
+            "The request was served, but this node has no room for the reply. Send it again, to any node.");
+      }
     }
   }
 

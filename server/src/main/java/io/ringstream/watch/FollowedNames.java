@@ -2,14 +2,13 @@ package io.ringstream.watch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.base.Utf8;
 import io.ringstream.model.search.PatternTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +16,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The names that a watch has because it has others. They stay when it is set again, for as long as
@@ -35,6 +33,16 @@ public record FollowedNames(PackedNameList pairs) {
     return byOrigin.entrySet().stream()
         .flatMap(it -> it.getValue().stream().map(name -> Map.entry(it.getKey(), name)))
         .toList();
+  }
+
+  /** The most that {@link #bytes} can be for those pairs, worked out without making them. */
+  public static long bytesOf(Map<String, List<String>> byOrigin) {
+    long bytes = 0;
+    for (var some : byOrigin.entrySet()) {
+      long each = Utf8.encodedLength(some.getKey()) + 1L + Integer.BYTES;
+      bytes += some.getValue().stream().mapToLong(name -> each + Utf8.encodedLength(name)).sum();
+    }
+    return bytes;
   }
 
   public Map<String, List<String>> byOrigin() {
@@ -117,19 +125,16 @@ public record FollowedNames(PackedNameList pairs) {
 
   /** Those lists with all that follows from their names. A name expires with its last origin. */
   WatchLists addTo(WatchLists lists) {
-    ListMultimap<String, String> byOrigin = ArrayListMultimap.create();
-    Stream.concat(Stream.of(this), Stream.ofNullable(lists.followed()))
-        .flatMap(some -> some.pairs().toList().stream())
-        .map(pair -> pair.split("\n", 2))
-        .forEach(pair -> byOrigin.put(pair[0], pair[1]));
-    var used = new HashSet<Map.Entry<String, String>>();
-    Map<String, Long> expiries = reach(lists.a(), lists::expiry, byOrigin, used);
+    FollowedNames own = lists.followed();
+    PackedNameList all = own == null ? pairs : own.pairs().plus(pairs.toList());
+    var used = new BitSet();
+    Map<String, Long> expiries = reach(lists.a(), lists::expiry, all, used);
     PackedNameList a = lists.a().plus(expiries.keySet());
     PackedNameList b = lists.b();
     int addedTargets = lists.addedTargets();
     if (b != null) {
       int size = b.size();
-      b = b.plus(reach(b, _ -> WatchLists.NEVER, byOrigin, used).keySet());
+      b = b.plus(reach(b, _ -> WatchLists.NEVER, all, used).keySet());
       addedTargets += b.size() - size;
     }
     long[] expiresMillis = null;
@@ -147,32 +152,37 @@ public record FollowedNames(PackedNameList pairs) {
         lists.view(),
         lists.maxAlerts(),
         expiresMillis,
-        used.isEmpty() ? null : of(used),
+        used.isEmpty() ? null : new FollowedNames(all.only(used)),
         lists.addedNames() + a.size() - lists.a().size(),
         addedTargets,
         lists.groups());
   }
 
-  /** The origins in that list and the names that follow from them, each with its expiry. */
+  /**
+   * The origins in that list and the names that follow from them, each with its expiry. The pairs
+   * stay packed, since as objects they would take twenty times the room.
+   */
   private static Map<String, Long> reach(
-      PackedNameList list,
-      IntToLongFunction expiry,
-      ListMultimap<String, String> byOrigin,
-      Set<Map.Entry<String, String>> used) {
+      PackedNameList list, IntToLongFunction expiry, PackedNameList pairs, BitSet used) {
     var reached = new HashMap<String, Long>();
-    for (String name :
-        Stream.concat(byOrigin.keySet().stream(), byOrigin.values().stream()).distinct().toList()) {
-      int index = list.indexOf(name);
-      if (index >= 0) {
-        reached.put(name, expiry.applyAsLong(index));
+    for (String pair : pairs.toList()) {
+      for (String name : pair.split("\n", 2)) {
+        int index = reached.containsKey(name) ? -1 : list.indexOf(name);
+        if (index >= 0) {
+          reached.put(name, expiry.applyAsLong(index));
+        }
       }
     }
-    var open = new ArrayDeque<>(List.copyOf(reached.keySet()));
+    var open = new ArrayDeque<>(reached.keySet());
     while (!open.isEmpty()) {
       String origin = open.remove();
       long millis = reached.getOrDefault(origin, WatchLists.NEVER);
-      for (String name : byOrigin.get(origin)) {
-        used.add(Map.entry(origin, name));
+      String start = origin + "\n";
+      for (int at = pairs.firstFrom(start);
+          at < pairs.size() && pairs.get(at).startsWith(start);
+          at++) {
+        used.set(at);
+        String name = pairs.get(at).substring(start.length());
         Long known = reached.get(name);
         if (known == null || known < millis) {
           reached.put(name, millis);

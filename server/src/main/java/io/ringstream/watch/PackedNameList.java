@@ -75,17 +75,30 @@ public record PackedNameList(byte[] utf8, int[] ends) {
 
   /** The index of that name, or -1 if the list lacks it. */
   int indexOf(String name) {
+    int index = firstFrom(name);
+    return index < size() && get(index).equals(name) ? index : -1;
+  }
+
+  /** The index of the first name that does not sort before that text, or else the size. */
+  int firstFrom(String text) {
     int low = 0;
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (get(middle).compareTo(name) < 0) {
+      if (get(middle).compareTo(text) < 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low < size() && get(low).equals(name) ? low : -1;
+    return low;
+  }
+
+  /** The names at those indexes. */
+  PackedNameList only(BitSet indexes) {
+    return indexes.cardinality() == size()
+        ? this
+        : of(indexes.stream().mapToObj(this::get).toList());
   }
 
   /** For each name, its index in the other list, or -1 if that lacks it. */

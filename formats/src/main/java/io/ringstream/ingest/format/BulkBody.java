@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -34,11 +35,19 @@ public final class BulkBody extends AgentBody {
 
   private static final int MAX_ID_CHARS = 512;
 
+  private static final int BYTES_PER_ITEM = 40;
+  private static final int BYTES_PER_TEXT = 48;
+
+  /** A reservation takes a lock, so it is made for many items at once. */
+  private static final int RESERVED_TOGETHER_BYTES = 64 << 10;
+
   private final List<Item> items = new ArrayList<>();
   private final Set<SenderFact> missing = EnumSet.noneOf(SenderFact.class);
   private boolean holdsItems;
   private boolean isWhollyRead;
   private int faultCount;
+  private long itemBytes;
+  private long reservedBytes;
   private Optional<HashCode> hashOfIds = Optional.empty();
 
   private final String defaultIndex;
@@ -73,6 +82,11 @@ public final class BulkBody extends AgentBody {
 
   public List<Item> items() {
     return Collections.unmodifiableList(items);
+  }
+
+  /** The heap that the items take. It was reserved together with the body's links. */
+  public long itemBytes() {
+    return itemBytes;
   }
 
   /** The facts for whose lack items are held. */
@@ -115,13 +129,10 @@ public final class BulkBody extends AgentBody {
       action = action != null && line.text().equals(action.line()) ? action : actionIn(line);
       int number = nextEvent();
       String index = action.source().stream().isEmpty() ? defaultIndex : action.source().stream();
-      items.add(
-          new Item(
-              action.name(),
-              Ascii.truncate(index, MAX_INDEX_CHARS, ""),
-              Ascii.truncate(action.id(), MAX_ID_CHARS, ""),
-              null,
-              false));
+      addItem(action, index);
+      if (itemBytes - reservedBytes > RESERVED_TOGETHER_BYTES) {
+        reserveItems(packer);
+      }
       hasAllIds &= !action.id().isEmpty();
       // An id is unique only within its index.
       for (String part : List.of(index, action.id())) {
@@ -135,8 +146,36 @@ public final class BulkBody extends AgentBody {
         throw malformed(line, "the action has no document after it");
       }
     }
+    reserveItems(packer);
     hashOfIds = hasAllIds ? Optional.of(ids.hash()) : Optional.empty();
     isWhollyRead = true;
+  }
+
+  private void addItem(Action action, String index) {
+    Item last = items.isEmpty() ? new Item("", "", "", null, false) : items.getLast();
+    itemBytes += BYTES_PER_ITEM;
+    items.add(
+        new Item(
+            action.name(),
+            kept(Ascii.truncate(index, MAX_INDEX_CHARS, ""), last.index()),
+            kept(Ascii.truncate(action.id(), MAX_ID_CHARS, ""), last.id()),
+            null,
+            false));
+  }
+
+  /** Counts the text, unless it can be shared with the item before. */
+  private String kept(String text, String before) {
+    if (text.equals(before)) {
+      return before;
+    }
+    itemBytes +=
+        BYTES_PER_TEXT + (CharMatcher.ascii().matchesAllOf(text) ? 1L : 2L) * text.length();
+    return text;
+  }
+
+  private void reserveItems(ParsedBodyBuilder packer) {
+    packer.reserve(itemBytes - reservedBytes);
+    reservedBytes = itemBytes;
   }
 
   private void fail(int number, String detail, boolean mayRetry) {

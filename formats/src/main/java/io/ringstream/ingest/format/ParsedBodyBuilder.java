@@ -315,6 +315,11 @@ final class ParsedBodyBuilder implements RecordFaults {
         : body;
   }
 
+  /** Reserves heap for something else that is kept of the body, or throws the refusal. */
+  void reserve(long bytes) {
+    onPacked.accept(bytes);
+  }
+
   static String keyOf(SkipReason reason) {
     return reason.name().toLowerCase(Locale.ROOT);
   }

@@ -216,7 +216,9 @@ public final class ElasticsearchApi implements AgentApi {
                       && body.items().stream().anyMatch(item -> item.fault() != null);
               Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
               return new HttpReply(
-                  200, HEADERS, BulkReply.of(body.items(), took, hasErrors, isTerse));
+                  200,
+                  HEADERS,
+                  new BulkReply(body.items(), body.itemBytes(), took, hasErrors, isTerse));
             });
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.agents;
 
+import com.google.common.collect.Iterables;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.request.Dialect;
 import io.ringstream.gateway.request.HttpReply;
@@ -8,9 +9,9 @@ import io.ringstream.ingest.format.AgentBody;
 import io.ringstream.ingest.format.BulkBody;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -82,11 +83,12 @@ final class LibraryDialect implements Dialect, ItemRefusals {
     if (count == 0 || count > AgentBody.MAX_EVENTS) {
       return Optional.empty();
     }
-    var items = new ArrayList<>(Collections.nCopies(count, held("as the first")));
-    items.set(0, held(refusal.detail()));
+    Iterable<BulkBody.Item> items =
+        Iterables.concat(
+            List.of(held(refusal.detail())), Collections.nCopies(count - 1, held("as the first")));
     return Optional.of(
         new HttpReply(
-            200, ElasticsearchApi.HEADERS, BulkReply.of(items, Duration.ZERO, true, false)));
+            200, ElasticsearchApi.HEADERS, new BulkReply(items, 0, Duration.ZERO, true, false)));
   }
 
   private static BulkBody.Item held(String reason) {

@@ -99,7 +99,7 @@ public final class QuestionLog implements AutoCloseable {
             call.asked(),
             reply.status(),
             watermark,
-            reply.body().length));
+            Math.toIntExact(reply.body().length())));
   }
 
   /** Long lines get only half of the room, so that they cannot keep out the questions of others. */

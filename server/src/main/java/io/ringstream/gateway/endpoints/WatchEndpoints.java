@@ -2,13 +2,16 @@ package io.ringstream.gateway.endpoints;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Alert;
+import io.ringstream.api.Code;
 import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.watch.FollowedNames;
 import io.ringstream.watch.Webhook;
 import java.time.Instant;
 import java.util.HashSet;
@@ -29,6 +32,11 @@ public record WatchEndpoints(ClusterApi cluster) {
 
   /** What a name takes as a string and a node of the parsed body, beyond its bytes. */
   private static final int BYTES_PER_NAME = 64;
+
+  /** What a pair of {@code follows} takes while it is packed, beyond the copies of its text. */
+  private static final int BYTES_PER_PAIR = 128;
+
+  private static final int COPIES_OF_PAIRS = 3;
 
   private static final Pattern FORMAT = Pattern.compile("slack|splunk");
   private static final Pattern HEADER_VALUE = Pattern.compile("[!-~]([ -~]{0,2046}[!-~])?");
@@ -112,6 +120,7 @@ public record WatchEndpoints(ClusterApi cluster) {
                 : null,
             body.has("min_size") ? body.whole("min_size", 1, StrictDecoding.MAX_WHOLE) : null);
     requireListed(watch);
+    reservePairs(call, watch.follows(), bytes);
     if (!watch.expires().isEmpty()
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
       throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");
@@ -224,6 +233,19 @@ public record WatchEndpoints(ClusterApi cluster) {
                 throw StrictDecoding.invalid("follows", "may only relate names of one list");
               }
             });
+  }
+
+  /** Each pair repeats its origin, so they can be far longer than the body. */
+  private static void reservePairs(
+      AdmittedRequest call, Map<String, List<String>> follows, long bodyBytes) {
+    long bytes = FollowedNames.bytesOf(follows);
+    if (bytes > Watch.MAX_BYTES) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "The names of one watch may have 12 MiB in all. Both names of each pair in 'follows' count.");
+    }
+    long pairs = follows.values().stream().mapToLong(List::size).sum();
+    call.claim().growTo(bodyBytes + BYTES_PER_PAIR * pairs + COPIES_OF_PAIRS * bytes);
   }
 
   private static List<String> names(JsonBody body, String field) {

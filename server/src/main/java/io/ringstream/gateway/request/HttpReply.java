@@ -1,6 +1,7 @@
 package io.ringstream.gateway.request;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Ascii;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.ringstream.api.Code;
@@ -14,7 +15,9 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An encoded HTTP response: a result or an error. */
-public record HttpReply(int status, Map<String, String> headers, byte[] body) {
+public record HttpReply(int status, Map<String, String> headers, ReplyBody body) {
   /** The member of a problem that lists a path's methods. It is sent as a header too. */
   public static final String ALLOW = "allow";
 
@@ -33,8 +36,12 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
   private static final Logger LOG = LoggerFactory.getLogger(HttpReply.class);
   private static final Map<String, String> JSON = Map.of("content-type", "application/json");
 
-  /** What is written goes through direct memory, which is scarce, so long replies go in slices. */
-  private static final int SLICE_BYTES = 64 << 10;
+  /** No memory is reserved for a refusal, so it quotes only so much of what was sent. */
+  private static final int MAX_REFUSAL_CHARS = 8 << 10;
+
+  public HttpReply(int status, Map<String, String> headers, byte[] body) {
+    this(status, headers, ReplyBody.of(body));
+  }
 
   public static HttpReply json(int status, Object value) {
     return new HttpReply(status, JSON, toJson(value));
@@ -53,7 +60,7 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
       return refusalFor(failure.getCause());
     }
     if (failure instanceof Refusal refusal) {
-      return refusal;
+      return shortened(refusal);
     }
     if (failure instanceof RpcException peer) {
       return Refusal.unavailable(
@@ -63,28 +70,38 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
     return Refusal.unavailable("This node failed to serve the request; its log says why.");
   }
 
+  private static Refusal shortened(Refusal refusal) {
+    if (refusal.detail().length() <= MAX_REFUSAL_CHARS) {
+      return refusal;
+    }
+    var where = new HashMap<>(refusal.where());
+    where.values().removeIf(it -> it instanceof String text && text.length() > MAX_REFUSAL_CHARS);
+    return new Refusal(
+        refusal.code(), Ascii.truncate(refusal.detail(), MAX_REFUSAL_CHARS, "..."), where);
+  }
+
   /**
    * This reply, one byte short of the length that it states. Its connection must then be closed.
    */
   public HttpReply cutShort() {
     var stated = new HashMap<>(headers);
-    stated.put(CONTENT_LENGTH, Integer.toString(body.length + 1));
+    stated.put(CONTENT_LENGTH, Long.toString(body.length() + 1));
     stated.put("connection", "close");
     return new HttpReply(status, stated, body);
   }
 
   public boolean isCutShort() {
     String stated = headers.get(CONTENT_LENGTH);
-    return stated != null && Long.parseLong(stated) > body.length;
+    return stated != null && Long.parseLong(stated) > body.length();
   }
 
   /** Completes once the last byte has been handed to the kernel. */
   public Future<Void> writeTo(HttpServerResponse response, Executor loop) {
     response.setStatusCode(status);
-    response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+    response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(body.length()));
     headers.forEach(response::putHeader);
     Promise<Void> written = Promise.promise();
-    writeFrom(0, response, loop, written);
+    writeNext(body.slices(), response, loop, written);
     return written.future();
   }
 
@@ -92,17 +109,19 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
    * Writes one slice per task of the loop, because with a fast reader recursion would overflow the
    * stack.
    */
-  private void writeFrom(
-      int offset, HttpServerResponse response, Executor loop, Promise<Void> written) {
-    int end = Math.min(offset + SLICE_BYTES, body.length);
-    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, offset, end - offset));
-    if (end == body.length) {
-      response.end(slice).onComplete(written);
-    } else {
+  private static void writeNext(
+      Iterator<ByteBuffer> slices,
+      HttpServerResponse response,
+      Executor loop,
+      Promise<Void> written) {
+    Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(slices.next()));
+    if (slices.hasNext()) {
       response
           .write(slice)
           .onComplete(
-              _ -> loop.execute(() -> writeFrom(end, response, loop, written)), written::fail);
+              _ -> loop.execute(() -> writeNext(slices, response, loop, written)), written::fail);
+    } else {
+      response.end(slice).onComplete(written);
     }
   }
 
