@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Changes;
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.controller.protocol.ChangeMessages.StoredStep;
 import io.ringstream.controller.protocol.ChangeMessages.StoredSteps;
 import io.ringstream.forest.ChangedGroup;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
-import io.ringstream.api.Freshness;
 import io.ringstream.service.ReplyMemory;
 import java.io.IOException;
 import java.time.Instant;
