@@ -8,8 +8,12 @@ import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +80,31 @@ class FollowedNamesIT {
             "w2: account:bob@corp.two.example")) {
       Await.until("an alert on " + name, () -> run(cluster, "alerts"), it -> it.contains(name));
     }
+  }
+
+  @Test
+  void longWatchesMatchTheirAddressesAtEverySite(@TempDir Path dir) throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    Stream<String> addresses =
+        IntStream.range(0, 1_500).mapToObj(it -> "host:10.0." + it / 256 + "." + it % 256);
+    Path file = dir.resolve("names");
+    Files.write(file, Stream.concat(addresses, Stream.of("account:root@10.0.0.9")).toList());
+    cluster.client().save(line("host:oslo/10.0.0.7", "domain:bad.example"));
+    run(cluster, "watch add seen --file " + file);
+    run(cluster, "watch add joined --to domain:bad.example --file " + file);
+
+    run(cluster, "token create zeek --role sensor --site oslo");
+    cluster.client().save(line("account:root@oslo/10.0.0.9", "domain:bad.example"));
+
+    for (String alert :
+        List.of(
+            "seen: host:10.0.0.7",
+            "seen: account:root@10.0.0.9",
+            "joined: host:oslo/10.0.0.7",
+            "joined: account:root@oslo/10.0.0.9")) {
+      Await.until("the alert " + alert, () -> run(cluster, "alerts"), it -> it.contains(alert));
+    }
+    assertThat(run(cluster, "watch show seen")).doesNotContain("oslo");
   }
 
   @Test

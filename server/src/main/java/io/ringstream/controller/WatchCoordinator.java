@@ -131,18 +131,19 @@ final class WatchCoordinator implements WatchLog {
             alert -> forPost(alert, world, calendar),
             loop,
             calendar);
-    this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
-    this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
-    this.writes = new WatchWriteQueue(switchGuard::afterThaw);
-    this.expiries = new WatchExpiries(evaluators, calendar, doubtfulMillis);
     this.renamings =
         new RenamingGuard(
             world.renamings(),
-            fits,
+            WatchRoom.within(memoryBytes),
             loop,
             world.background(),
             rounds.state().metadata(),
             rounds.state().watches());
+    this.switchGuard =
+        new WatchSwitchGuard(rounds, evaluators, renamings.follower(), rings, world.lookup(), loop);
+    this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
+    this.writes = new WatchWriteQueue(switchGuard::afterThaw);
+    this.expiries = new WatchExpiries(evaluators, calendar, doubtfulMillis);
     loop.execute(this::committed);
   }
 

@@ -5,6 +5,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.controller.rename.WatchFollower;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.watch.ListPatterns;
 import io.ringstream.watch.StoredWatch;
@@ -57,6 +59,37 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
         && lists.bytes() <= Watch.MAX_BYTES
         && WatchMemory.bytesOf(state) <= memoryBytes
         && ALL.stream().allMatch(room -> room.takenIn(state) <= room.most());
+  }
+
+  /** The limits, for the names that watches follow. */
+  static WatchFollower.Room within(long memoryBytes) {
+    return new WatchFollower.Room() {
+      @Override
+      public boolean fits(WatchState state, String id) {
+        return WatchRoom.fits(state, id, memoryBytes);
+      }
+
+      @Override
+      public boolean fitsOwner(WatchState state, String id, ClusterMetadata metadata) {
+        String owner = Objects.requireNonNull(state.watches().get(id)).owner();
+        return metadata
+                .access()
+                .tokens()
+                .named(owner)
+                .filter(it -> it.role() == Token.Role.HUNTER)
+                .isEmpty()
+            || ALL.stream()
+                .allMatch(room -> room.takenBy(owner, state) <= room.most() / HUNTERS_TO_FILL_IT);
+      }
+    };
+  }
+
+  private long takenBy(String owner, WatchState state) {
+    return state.watches().values().stream()
+        .filter(watch -> watch.owner().equals(owner))
+        .map(StoredWatch::listsAsCounted)
+        .mapToLong(size)
+        .sum();
   }
 
   private long takenIn(WatchState state) {

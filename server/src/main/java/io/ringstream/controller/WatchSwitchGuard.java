@@ -9,6 +9,7 @@ import io.ringstream.controller.job.JobSwitch;
 import io.ringstream.controller.job.JobWork;
 import io.ringstream.controller.job.SwitchState;
 import io.ringstream.controller.job.WatchGate;
+import io.ringstream.controller.rename.WatchFollower;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
@@ -60,6 +61,7 @@ final class WatchSwitchGuard implements WatchGate {
 
   private final CommitBatcher rounds;
   private final WatchEvaluators evaluators;
+  private final WatchFollower follower;
   private final RingHealth rings;
   private final GroupLookup lookup;
   private final EventLoop loop;
@@ -122,11 +124,13 @@ final class WatchSwitchGuard implements WatchGate {
   WatchSwitchGuard(
       CommitBatcher rounds,
       WatchEvaluators evaluators,
+      WatchFollower follower,
       RingHealth rings,
       GroupLookup lookup,
       EventLoop loop) {
     this.rounds = rounds;
     this.evaluators = evaluators;
+    this.follower = follower;
     this.rings = rings;
     this.lookup = lookup;
     this.loop = loop;
@@ -307,7 +311,7 @@ final class WatchSwitchGuard implements WatchGate {
                             && rings.progress().lagsAtMost(ring, watermark, millis));
     waiting.awaitsSearches =
         cutsOrMutes && unready.isEmpty() && ringsLagAtMost.test(UNLIMITED_SEARCHES_MILLIS);
-    if (!unready.isEmpty()) {
+    if (!unready.isEmpty() || (!jobs.isEmpty() && follower.holdsBackJobs(pendingState))) {
       return new SwitchState.AwaitingWatchedForest();
     }
     boolean cuts = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.CUT);

@@ -4,9 +4,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.ringstream.api.Realm;
 import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
+import io.ringstream.ingest.NameRenaming.Trait;
+import io.ringstream.ingest.format.RealmNames;
 import io.ringstream.ingest.format.field.AssetCsv;
 import io.ringstream.ingest.format.field.Assets;
 import io.ringstream.ingest.format.table.NameKind;
@@ -15,9 +19,11 @@ import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
 import io.ringstream.metadata.Spellings;
 import io.ringstream.metadata.StoredRealm;
+import io.ringstream.model.DomainIds;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Spelling;
 import io.ringstream.service.Spelling.Kind;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -38,41 +44,104 @@ public final class Renamings implements Renaming.Source {
 
   @Override
   public Renaming inForce(ClusterMetadata metadata) {
-    return since(metadata, Long.MAX_VALUE);
+    return since(metadata, Long.MAX_VALUE, completes(metadata), false);
   }
 
   @Override
   public Renaming since(ClusterMetadata metadata, long millis) {
-    return since(metadata, millis, completes(metadata));
+    return since(metadata, millis, completes(metadata), true);
   }
 
   @Override
   public Renaming forHolds(ClusterMetadata metadata, long millis) {
-    return since(metadata, millis, false);
+    return since(metadata, millis, false, false);
   }
 
-  private Renaming since(ClusterMetadata metadata, long sinceMillis, boolean prefixesAddresses) {
+  private Renaming since(
+      ClusterMetadata metadata, long sinceMillis, boolean prefixesAddresses, boolean isForWatch) {
     List<Spellings.Use> uses = Spellings.in(metadata).uses();
     var titles = EnumSet.noneOf(NameKind.class);
     if (prefixesAddresses) {
       titles.add(NameKind.ADDRESS);
     }
     used(uses, Kind.TITLE, Long.MIN_VALUE).forEach(it -> titles.add(NameKind.valueOf(it.value())));
-    Map<String, StoredRealm> table = metadata.naming().realms();
+    Realm.Table table = tableIn(metadata);
     Map<String, List<String>> realms = realmNames(metadata, Map.of());
     meaningsOfShortNames(metadata, uses, sinceMillis)
-        .forEach(realm -> add(realms, Realm.firstLabel(realm), nameIn(table, realm)));
+        .forEach(
+            realm -> add(realms, Realm.firstLabel(realm), RealmNames.nameOfRealm(table, realm)));
     List<String> sites = sitesOfBareAddresses(metadata, uses, sinceMillis);
+    List<String> allSites =
+        Stream.concat(
+                metadata.access().tokens().tokens().stream()
+                    .filter(token -> !token.awaitsSite())
+                    .map(Token::site),
+                used(uses, Kind.SITE, Long.MIN_VALUE).map(Spelling::value))
+            .filter(site -> !site.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    var traits = EnumSet.of(Trait.GUESSES_SITES);
+    if (completes(metadata)) {
+      traits.add(Trait.COMPLETES);
+    }
+    int fromLevel = FeatureLevels.FOURTH;
+    if (isForWatch && metadata.featureLevel() >= FeatureLevels.FOURTH) {
+      traits.add(Trait.MAY_MATCH_LABELS);
+      List<String> full = new Spellings(uses).sendersWithoutRoom();
+      if (!full.isEmpty()) {
+        traits.add(Trait.HAS_UNLISTED_REALMS);
+      }
+      if (full.stream().anyMatch(sender -> !sender.equals(Spelling.ANYBODY))) {
+        traits.add(Trait.HAS_UNLISTED_SITES);
+      }
+      fromLevel =
+          used(uses, Kind.UPGRADE, sinceMillis)
+              .mapToInt(it -> Integer.parseInt(it.value()))
+              .reduce(fromLevel, Math::min);
+    }
     return new NameRenaming(
         this,
         null,
         assetsIn(metadata),
         sites.isEmpty() ? Map.of() : Map.of("", sites),
+        allSites,
         realms,
-        tableIn(metadata),
-        true,
-        completes(metadata),
+        new Realm.Table(Map.of()),
+        table,
+        traits,
+        fromLevel,
         titles);
+  }
+
+  /**
+   * An entry of the realm table can change what its first label means at some computers, or with
+   * some SID. That counts as a sender stating each realm with that label.
+   */
+  @Override
+  public List<Spelling> spellingsOf(ClusterMetadata before, ClusterMetadata after) {
+    var spellings = new ArrayList<Spelling>();
+    if (before.featureLevel() < FeatureLevels.FOURTH
+        && after.featureLevel() >= FeatureLevels.FOURTH) {
+      spellings.add(
+          new Spelling(Spelling.ANYBODY, Kind.UPGRADE, Integer.toString(before.featureLevel())));
+    }
+    Realm.Table table = tableIn(after);
+    Set<String> labels =
+        Sets.symmetricDifference(tableIn(before).realms().entrySet(), table.realms().entrySet())
+            .stream()
+            .map(entry -> Realm.firstLabel(entry.getKey()))
+            .collect(Collectors.toSet());
+    for (String realm : table.realms().keySet()) {
+      String label = Realm.firstLabel(realm);
+      if (completes(after)
+          && labels.contains(label)
+          && !DomainIds.isOfWholeRealm(realm)
+          && !RealmNames.nameOfRealm(table, realm).equals(label)) {
+        spellings.add(new Spelling(Spelling.ANYBODY, Kind.REALM, realm));
+      }
+    }
+    return spellings;
   }
 
   /**
@@ -89,10 +158,18 @@ public final class Renamings implements Renaming.Source {
         Stream.concat(
             metadata.access().tokens().tokens().stream().map(it -> it.stated(SenderFact.REALM)),
             used(uses, Kind.REALM, Long.MIN_VALUE).map(Spelling::value));
-    return Stream.concat(
+    return Streams.concat(
             stated.filter(realm -> !taken.contains(Realm.firstLabel(realm))),
+            createdSince(metadata, sinceMillis).map(it -> it.stated(SenderFact.REALM)),
             used(uses, Kind.REALM, sinceMillis).map(Spelling::value))
         .distinct();
+  }
+
+  /** A new branch and one that has moved to a new token look alike. */
+  private static Stream<Token> createdSince(ClusterMetadata metadata, long millis) {
+    return metadata.access().tokens().tokens().stream()
+        .filter(token -> token.role() == Token.Role.SENSOR && !token.awaitsSite())
+        .filter(token -> token.createdAt().toEpochMilli() >= millis);
   }
 
   /** While a sensor has no site, an address without one is a name in its own right. */
@@ -110,7 +187,11 @@ public final class Renamings implements Renaming.Source {
             .toList();
     Stream<String> sites =
         ofSensors.contains("")
-            ? used(uses, Kind.SITE, sinceMillis).map(Spelling::value)
+            ? Stream.concat(
+                createdSince(metadata, sinceMillis)
+                    .map(Token::site)
+                    .filter(site -> !site.isEmpty()),
+                used(uses, Kind.SITE, sinceMillis).map(Spelling::value))
             : Stream.concat(ofSensors.stream(), stated.stream().map(Spelling::value));
     return sites.distinct().sorted().toList();
   }
@@ -147,10 +228,12 @@ public final class Renamings implements Renaming.Source {
         assetsIn(before),
         assetsIn(after),
         sites,
+        List.of(),
         realms,
+        tableIn(before),
         tableIn(after),
-        false,
-        completes,
+        completes ? Set.of(Trait.COMPLETES) : Set.of(),
+        FeatureLevels.FOURTH,
         completes ? Set.of(NameKind.ADDRESS) : Set.of());
   }
 
@@ -205,11 +288,15 @@ public final class Renamings implements Renaming.Source {
     return metadata.naming().ingestFiles().get(IngestFile.ASSETS);
   }
 
-  /** Without the states, whose changes rename nothing. */
+  /** That a reserved name is claimed renames nothing. */
   private static Realm.Table tableIn(ClusterMetadata metadata) {
     return new Realm.Table(
         new TreeMap<>(
             Maps.transformValues(
-                metadata.naming().realms(), it -> new Realm(it.realm().name(), Realm.State.SET))));
+                metadata.naming().realms(),
+                it ->
+                    it.realm().state() == Realm.State.RESERVED
+                        ? new Realm(it.realm().name(), Realm.State.CLAIMED)
+                        : it.realm())));
   }
 }

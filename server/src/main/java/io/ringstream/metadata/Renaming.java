@@ -1,5 +1,6 @@
 package io.ringstream.metadata;
 
+import io.ringstream.service.Spelling;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,6 +26,12 @@ public interface Renaming {
     /** As {@link #since}, but an address gets a prefix only once some table has given it one. */
     Renaming forHolds(ClusterMetadata metadata, long millis);
 
+    /**
+     * What a change that cannot be refused must leave in the {@link Spellings}, so that {@link
+     * #since} still knows of it later.
+     */
+    List<Spelling> spellingsOf(ClusterMetadata before, ClusterMetadata after);
+
     /** What one change of the assets, a site, a realm or the level makes of the names before it. */
     Renaming between(ClusterMetadata before, ClusterMetadata after);
   }
@@ -39,8 +46,14 @@ public interface Renaming {
    */
   SortedMap<String, List<String>> newNames(Collection<String> names, Collection<String> beside);
 
-  /** Whether the name is that of a machine which has left the assets, and so may be gone. */
-  boolean isInDoubt(String name);
+  /** How many names those would gain at sites, or {@code Long.MAX_VALUE} if nobody can tell. */
+  long namesAtSites(Collection<String> names);
+
+  /** The same renaming, for a list whose addresses without a site match at every site. */
+  Renaming forAnySite();
+
+  /** Whether a machine has left the assets, and that new name is only an address which it had. */
+  boolean isInDoubt(String name, String next);
 
   /** Names that it may replace, among them some that a prefix or a pattern with that text fits. */
   Stream<String> examples(String text);

@@ -45,8 +45,16 @@ public record Spellings(List<Use> uses) {
     return next;
   }
 
+  /** As {@link #with}, but those that it has already count as first used at that time. */
+  public Spellings renewing(Collection<Spelling> used, long millis) {
+    return new Spellings(uses.stream().filter(use -> !used.contains(use.spelling())).toList())
+        .with(used, millis);
+  }
+
   public boolean wouldAdd(Spelling spelling) {
-    return lacks(spelling) && hasRoomFor(spelling.sender());
+    boolean isOneOfFew =
+        spelling.kind() == Spelling.Kind.TITLE || spelling.kind() == Spelling.Kind.UPGRADE;
+    return lacks(spelling) && (isOneOfFew || hasRoomFor(spelling.sender()));
   }
 
   public List<Spelling> unlisted(List<Spelling> used) {

@@ -140,6 +140,7 @@ record WatchedLinkLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
     private final byte[] wanted;
     private final BitSet eachNeighbor = new BitSet();
     private final BitSet eachEntity = new BitSet();
+    private final BitSet atAnySite = new BitSet();
     private final Map<Integer, IdentifiedNames> packed = new HashMap<>();
     private final Queue<Integer> lackingLists = new ArrayDeque<>();
     private final List<Sighting> sightings = new ArrayList<>();
@@ -159,6 +160,7 @@ record WatchedLinkLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
       reached = ShardPositions.widened(search.from(), search.to().length);
       for (int i = 0; i < watches.all().size(); i++) {
         eachNeighbor.set(i, watches.needsPairs(i, search));
+        atAnySite.set(i, watches.all().get(i).lists().atAnySite());
         eachEntity.set(i, !watches.all().get(i).lists().readsLinks());
       }
     }
@@ -227,7 +229,8 @@ record WatchedLinkLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
                   eachNeighbor.toLongArray(),
                   search.pairs(),
                   eachEntity.isEmpty() ? null : eachEntity.toLongArray(),
-                  watches.isFinalized()),
+                  watches.isFinalized(),
+                  atAnySite.isEmpty() ? null : atAnySite.toLongArray()),
               TIMEOUT_MILLIS)
           .handle(
               (reply, failure) -> {

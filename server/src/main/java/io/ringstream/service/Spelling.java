@@ -6,6 +6,11 @@ public record Spelling(String sender, Kind kind, String value) {
     SITE,
     REALM,
     /** The value is what a column's title says that its names are. */
-    TITLE
+    TITLE,
+    /** The cluster has left the feature level in its value. It needs level 4. */
+    UPGRADE
   }
+
+  /** The sender of what holds for all senders. */
+  public static final String ANYBODY = "";
 }

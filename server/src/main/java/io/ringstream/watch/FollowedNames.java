@@ -70,7 +70,7 @@ public record FollowedNames(PackedNameList pairs) {
 
   /** Its first pairs, which have about that many bytes at most. */
   public FollowedNames first(int bytes) {
-    int count = 1;
+    int count = Math.min(1, pairs.size());
     while (count < pairs.size() && pairs.ends()[count] + Integer.BYTES * count < bytes) {
       count++;
     }
@@ -155,7 +155,8 @@ public record FollowedNames(PackedNameList pairs) {
         used.isEmpty() ? null : new FollowedNames(all.only(used)),
         lists.addedNames() + a.size() - lists.a().size(),
         addedTargets,
-        lists.groups());
+        lists.groups(),
+        lists.atAnySite());
   }
 
   /**

@@ -2,16 +2,18 @@ package io.ringstream.watch;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.MapMaker;
+import io.ringstream.model.search.AnySite;
 import io.ringstream.model.search.SingleAddresses;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The patterns among a watch's names. Finding them reads every name, so they are kept for as long
  * as their lists are. A watch on groups has only whole names.
  *
- * @param all the patterns, if the watch has targets
+ * @param all if the watch has targets, its patterns and the names that match at any site
  * @param wide how many are not single addresses
  * @param tableBytes what they take in a shard's table
  */
@@ -33,8 +35,14 @@ public record ListPatterns(PackedNameList all, int wide, long tableBytes) {
             .flatMap(list -> list.likePatterns().mapToObj(list::get))
             .toList();
     List<String> wide = all.stream().filter(it -> SingleAddresses.wholeName(it) == null).toList();
+    Stream<String> atAnySite =
+        lists.each().stream()
+            .filter(_ -> lists.atAnySite())
+            .flatMap(list -> list.toList().stream())
+            .filter(AnySite::mayGetASite);
     return new ListPatterns(
-        PackedNameList.of(lists.readsLinks() ? List.of() : all),
+        PackedNameList.of(
+            lists.readsLinks() ? List.of() : Stream.concat(all.stream(), atAnySite).toList()),
         wide.size(),
         wide.stream().mapToLong(ListPatterns::bytesOf).sum()
             + BYTES_PER_ADDRESS * (all.size() - wide.size()));

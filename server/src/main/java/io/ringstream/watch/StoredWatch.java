@@ -106,6 +106,7 @@ public record StoredWatch(
     }
     PackedNameList patterns = ListPatterns.of(lists).all();
     var sought = new WatchLists(patterns, patterns);
+    sought = lists.atAnySite() ? sought.toAnySite() : sought;
     return new StoredWatch(
         id, revision, sought, null, setBy, setAtMillis, new long[0], 0, 0, links, owner, 0, null);
   }
@@ -213,8 +214,12 @@ public record StoredWatch(
     return linksFor(next, revision, nowMillis).readNames().cardinality() < sought.size();
   }
 
-  StoredWatch following(FollowedNames names, long nextRevision) {
-    WatchLists next = names.addTo(lists);
+  StoredWatch following(WatchLogRecord.Followed gained, long nextRevision) {
+    WatchLists next = gained.names().addTo(gained.toAnySite() ? lists.toAnySite() : lists);
+    LinkProgress kept =
+        !lists.readsLinks() && alertsLeft() == 0
+            ? links.moved(ListPatterns.of(lists).all().indexesIn(ListPatterns.of(next).all()))
+            : linksFor(next, nextRevision, WatchLists.NEVER - COMMIT_MILLIS);
     return new StoredWatch(
         id,
         nextRevision,
@@ -225,9 +230,7 @@ public record StoredWatch(
         alertedAmong(next.a()).toLongArray(),
         lastAlert,
         delivered,
-        !lists.readsLinks() && alertsLeft() == 0
-            ? links.moved(ListPatterns.of(lists).all().indexesIn(ListPatterns.of(next).all()))
-            : linksFor(next, nextRevision, WatchLists.NEVER - COMMIT_MILLIS),
+        gained.toAnySite() ? kept.unreadFrom(nextRevision) : kept,
         owner,
         expiredThroughMillis,
         groups);

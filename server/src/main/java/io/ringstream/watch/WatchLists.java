@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param addedNames how many names {@code a} has beyond those that were set
  * @param addedTargets the same for {@code b}
  * @param groups if it is a watch on groups, which has no {@code b}
+ * @param atAnySite its private addresses without a site match at every site, since a name for each
+ *     site would be too many
  */
 @StoredFormat
 public record WatchLists(
@@ -34,7 +36,8 @@ public record WatchLists(
     @Since(FeatureLevels.THIRD) @Nullable FollowedNames followed,
     @Since(FeatureLevels.THIRD) int addedNames,
     @Since(FeatureLevels.THIRD) int addedTargets,
-    @Since(FeatureLevels.THIRD) @Nullable GroupRule groups) {
+    @Since(FeatureLevels.THIRD) @Nullable GroupRule groups,
+    @Since(FeatureLevels.FOURTH) boolean atAnySite) {
   public static final long NEVER = Long.MAX_VALUE;
 
   public WatchLists(PackedNameList a, @Nullable PackedNameList b) {
@@ -47,18 +50,24 @@ public record WatchLists(
       @Nullable String view,
       @Nullable Integer maxAlerts,
       long @Nullable [] expiresMillis) {
-    this(a, b, view, maxAlerts, expiresMillis, null, 0, 0, null);
+    this(a, b, view, maxAlerts, expiresMillis, null, 0, 0, null, false);
   }
 
   public static WatchLists onGroups(GroupRule rule, @Nullable String view) {
     var a = PackedNameList.of(Stream.ofNullable(rule.groupOf()).toList());
-    return new WatchLists(a, null, view, null, null, null, 0, 0, rule);
+    return new WatchLists(a, null, view, null, null, null, 0, 0, rule, false);
   }
 
   /** These lists as they replace that watch's, whose followed names they take over. */
   public WatchLists replacing(@Nullable StoredWatch old) {
     FollowedNames earlier = old == null ? null : old.lists().followed();
-    return old == null || earlier == null ? this : earlier.passedTo(this, old.lists()).addTo(this);
+    WatchLists next = old != null && old.lists().atAnySite() && !isOnGroups() ? toAnySite() : this;
+    return old == null || earlier == null ? next : earlier.passedTo(next, old.lists()).addTo(next);
+  }
+
+  WatchLists toAnySite() {
+    return new WatchLists(
+        a, b, view, maxAlerts, expiresMillis, followed, addedNames, addedTargets, groups, true);
   }
 
   /** These lists, in which each name of {@code follows} has brought in its others. */
@@ -161,6 +170,7 @@ public record WatchLists(
         && Objects.equals(view, lists.view)
         && Objects.equals(followed, lists.followed)
         && Objects.equals(groups, lists.groups)
+        && atAnySite == lists.atAnySite
         && addedNames == lists.addedNames
         && addedTargets == lists.addedTargets
         && Objects.equals(maxAlerts, lists.maxAlerts)

@@ -41,8 +41,16 @@ public sealed interface WatchLogRecord {
     }
   }
 
-  /** Adds to a watch the names that follow from its own. It needs {@link FeatureLevels#THIRD}. */
-  record Followed(String id, FollowedNames names) implements WatchLogRecord {}
+  /**
+   * Adds to a watch the names that follow from its own. It needs {@link FeatureLevels#THIRD}. It
+   * may also set {@link WatchLists#atAnySite}.
+   */
+  record Followed(String id, FollowedNames names, @Since(FeatureLevels.FOURTH) boolean toAnySite)
+      implements WatchLogRecord {
+    public Followed(String id, FollowedNames names) {
+      this(id, names, false);
+    }
+  }
 
   /**
    * Ends the search for a watch's patterns, since what they match does not fit. It needs {@link

@@ -203,8 +203,7 @@ public record WatchState(
 
   private WatchState follow(WatchLogRecord.Followed followed) {
     var all = new TreeMap<>(watches);
-    all.computeIfPresent(
-        followed.id(), (_, watch) -> watch.following(followed.names(), revision + 1));
+    all.computeIfPresent(followed.id(), (_, watch) -> watch.following(followed, revision + 1));
     return new WatchState(revision + 1, all, prefixes, alerts, upload, readThrough);
   }
 

@@ -65,7 +65,7 @@ class HeldThroughRenamingsTest extends RenamingFixture {
   @ParameterizedTest
   @MethodSource("seeds")
   void noSeriesOfChangesLetsACutDropWhatWouldHaveBeenKept(int seed) {
-    var draw = new RandomLogs(new Random(seed * 7_919L));
+    var draw = new RandomLogs(new Random(seed * 7_919L), true);
     int level = draw.oneOf(List.of(2, 3, 4, 4, 4));
     change(it -> it.withFeatureLevel(level));
     List<Log> logs = draw.logs();
@@ -114,7 +114,7 @@ class HeldThroughRenamingsTest extends RenamingFixture {
 
   @Test
   void everyFormGivesLinks() {
-    for (Log log : new RandomLogs(new Random(1)).logs()) {
+    for (Log log : new RandomLogs(new Random(1), true).logs()) {
       assertThat(send(log, nowMillis())).as(log.body()).isNotEmpty();
     }
   }

@@ -7,8 +7,13 @@ import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Draws records of every log format about a few machines and users, and lists of assets. */
-record RandomLogs(Random random) {
+/**
+ * Draws records of every log format about a few machines and users, and lists of assets.
+ *
+ * @param movesFreely machines may get other addresses, and a sensor may leave one site or realm for
+ *     another without an admin saying so. A watch cannot tell either from a new entity.
+ */
+record RandomLogs(Random random, boolean movesFreely) {
   static final List<String> SITES = List.of("", "oslo", "rome");
   static final List<String> REALMS =
       List.of("corp.one.example", "corp.two.example", "mill.example");
@@ -75,12 +80,14 @@ record RandomLogs(Random random) {
   /** Some of the machines, each at another address, which it may have for a time or at a site. */
   String assets() {
     var csv = new StringBuilder("name,address,site,until\n");
-    int shift = random.nextInt(ADDRESSES.size());
+    int sure = random.nextInt(MACHINES.size());
+    int shift = movesFreely ? random.nextInt(ADDRESSES.size()) : 0;
     for (int i = 0; i < MACHINES.size(); i++) {
-      if (i == shift || random.nextBoolean()) {
+      if (i == sure || random.nextBoolean()) {
         String address = ADDRESSES.get((i + shift) % ADDRESSES.size());
-        String until = oneOf(List.of("", "", "2026-02-01"));
-        csv.append(String.join(",", MACHINES.get(i), address, oneOf(SITES), until)).append('\n');
+        String site = movesFreely ? oneOf(SITES) : List.of("", "", "oslo").get(i);
+        String until = movesFreely ? oneOf(List.of("", "", "2026-02-01")) : "";
+        csv.append(String.join(",", MACHINES.get(i), address, site, until)).append('\n');
       }
     }
     return csv.toString();

@@ -53,7 +53,9 @@ abstract class RenamingFixture extends WatchCoordinatorFixture {
   }
 
   void createSensor(String name, String site) {
-    var token = new Token(name, Token.Role.SENSOR, name + "'s", null, "test", Instant.EPOCH);
+    var token =
+        new Token(
+            name, Token.Role.SENSOR, name + "'s", null, "test", Instant.ofEpochMilli(nowMillis()));
     change(it -> it.withAccessTokens(it.access().tokens().with(token).withSite(name, site)));
   }
 
@@ -62,6 +64,10 @@ abstract class RenamingFixture extends WatchCoordinatorFixture {
     String token = sender.token();
     String site = logs.oneOf(RandomLogs.SITES);
     String realm = logs.oneOf(RandomLogs.REALMS);
+    Token known = metadata().access().tokens().named(token).orElseThrow();
+    boolean mayMove =
+        logs.movesFreely()
+            || (sender.stated().isEmpty() && known.site().isEmpty() && known.facts().isEmpty());
     switch (logs.random().nextInt(9)) {
       case 0, 1 -> rename(withAssets(logs.assets()));
       case 2 -> {
@@ -79,17 +85,20 @@ abstract class RenamingFixture extends WatchCoordinatorFixture {
       }
       case 5 -> rename(it -> it.withRealms(realmsOf(it).remove(realm).realms()));
       case 6 -> {
+        if (!mayMove) {
+          return;
+        }
         sender = new Sender("sensor-" + ++changes, Map.of());
         createSensor(sender.token(), site);
         change(it -> it.withAccessTokens(it.access().tokens().without(token)));
       }
       case 7 -> {
-        if (metadata().access().tokens().named(token).orElseThrow().site().isEmpty()) {
+        if (mayMove && known.site().isEmpty()) {
           state(Declarations.SITE, "branch-" + ++changes);
         }
       }
       default -> {
-        if (!sender.stated().containsKey(Declarations.REALM)) {
+        if (mayMove && !sender.stated().containsKey(Declarations.REALM)) {
           state(Declarations.REALM, realm);
         }
       }
@@ -185,7 +194,7 @@ abstract class RenamingFixture extends WatchCoordinatorFixture {
         naming);
   }
 
-  private static RealmTable realmsOf(ClusterMetadata metadata) {
+  static RealmTable realmsOf(ClusterMetadata metadata) {
     return new RealmTable(metadata.naming().realms());
   }
 

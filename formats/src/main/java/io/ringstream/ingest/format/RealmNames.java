@@ -207,6 +207,11 @@ public final class RealmNames {
         : entity;
   }
 
+  /** What accounts of that whole realm are written with, once its reservation has ended. */
+  public static String nameOfRealm(Realm.Table table, String realm) {
+    return AccountNames.realmOf(new RealmNames(table, Set.of(realm)).nameOf("account:a@" + realm));
+  }
+
   /** Notes that the body has a link with an account of this whole realm. */
   void noteUsed(String realm) {
     Realm known = table.get(realm);

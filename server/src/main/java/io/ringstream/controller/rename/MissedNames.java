@@ -5,13 +5,9 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.MapMaker;
 import io.ringstream.metadata.Renaming;
-import io.ringstream.watch.FollowedNames;
-import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Works out what watches and predicates miss under a renaming. That takes seconds at the limits, so
@@ -20,7 +16,7 @@ import java.util.Set;
 final class MissedNames {
   private static final int KEPT_RENAMINGS = 4;
 
-  private final LoadingCache<Renaming, Map<WatchLists, List<Map.Entry<String, String>>>> ofLists =
+  private final LoadingCache<Renaming, Map<WatchLists, WatchGain>> ofLists =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(KEPT_RENAMINGS)
@@ -42,27 +38,10 @@ final class MissedNames {
     return ofPredicates.getUnchecked(new Question(all, renaming));
   }
 
-  /** Each name of a list, with each of its new names that this list lacks. */
-  List<Map.Entry<String, String>> by(WatchLists lists, Renaming renaming) {
-    return renaming.isEmpty()
-        ? List.of()
-        : ofLists.getUnchecked(renaming).computeIfAbsent(lists, _ -> lacking(lists, renaming));
-  }
-
-  private static List<Map.Entry<String, String>> lacking(WatchLists lists, Renaming renaming) {
-    var lacking = new ArrayList<Map.Entry<String, String>>();
-    Set<String> added = lists.followed() == null ? Set.of() : lists.followed().added();
-    for (PackedNameList list : lists.each()) {
-      List<String> names = list.toList();
-      // An address that was only followed to one site must be followed to the next too.
-      List<String> stated = names.stream().filter(name -> !added.contains(name)).toList();
-      FollowedNames.pairsIn(renaming.newNames(names, stated)).stream()
-          .filter(pair -> !list.contains(pair.getValue()))
-          .filter(pair -> !list.contains(pair.getValue() + "/32"))
-          // The name that brought such a machine in goes on matching by itself.
-          .filter(pair -> !added.contains(pair.getKey()) || !renaming.isInDoubt(pair.getKey()))
-          .forEach(lacking::add);
-    }
-    return lacking;
+  WatchGain by(WatchLists lists, Renaming renaming, int featureLevel) {
+    return ofLists
+        .getUnchecked(renaming)
+        .computeIfAbsent(
+            lists, _ -> WatchGain.of(lists, renaming, featureLevel, WatchGain.MAX_AT_SITES));
   }
 }

@@ -40,7 +40,7 @@ public final class PatternTable {
           if (address != null) {
             single.add(SingleAddresses.Entry.of(address, number));
           } else if (AnyRealm.isPattern(text)) {
-            users.put(text.toLowerCase(Locale.ROOT), number);
+            users.put(AnyRealm.keyOf(text), number);
           } else {
             Stream.of(text, text.toLowerCase(Locale.ROOT))
                 .distinct()
@@ -79,7 +79,8 @@ public final class PatternTable {
     int afterKind = from + "domain:".length();
     return bytes[from] == '*'
         || (afterKind < to && bytes[to - 2] == '@' && bytes[to - 1] == '*')
-        || (afterKind < to && bytes[afterKind] == '*');
+        || (afterKind < to && bytes[afterKind] == '*')
+        || AnyRealm.isPattern(bytes, from, to);
   }
 
   public static boolean isLikePattern(String name) {
@@ -89,9 +90,8 @@ public final class PatternTable {
 
   /** Visits the number of each pattern that the name matches, perhaps more than once. */
   public void forEachMatch(byte[] name, int from, int to, IntConsumer visitor) {
-    String user = users.isEmpty() ? null : AnyRealm.patternOf(name, from, to);
-    if (user != null) {
-      users.get(user).forEach(visitor::accept);
+    if (!users.isEmpty()) {
+      AnyRealm.keysOf(name, from, to).forEach(key -> users.get(key).forEach(visitor::accept));
     }
     for (byte[] key : SearchKeys.secondKeys(name, from, to)) {
       addresses.forEachMatch(key, visitor);

@@ -220,7 +220,7 @@ public final class SearchKeys {
     return letter >= '0' && letter <= '9';
   }
 
-  private static boolean startsWith(byte[] bytes, int from, int to, byte[] prefix) {
+  static boolean startsWith(byte[] bytes, int from, int to, byte[] prefix) {
     return to - from >= prefix.length
         && Arrays.equals(bytes, from, from + prefix.length, prefix, 0, prefix.length);
   }

@@ -255,6 +255,7 @@ public final class ScanMessages {
    * @param eachNeighbor a bit for each list whose names are reported with each neighbour
    * @param eachEntity a bit for each list whose patterns are reported with each entity they match
    * @param joinsSpellings sightings are to have their {@link Sighting#samePair}
+   * @param atAnySite a bit for each list whose addresses match at any site
    */
   public record FindWatchedNames(
       Scope scope,
@@ -267,7 +268,8 @@ public final class ScanMessages {
       long[] eachNeighbor,
       PairMask pairs,
       @Since(FeatureLevels.THIRD) long @Nullable [] eachEntity,
-      @Since(FeatureLevels.THIRD) boolean joinsSpellings)
+      @Since(FeatureLevels.THIRD) boolean joinsSpellings,
+      @Since(FeatureLevels.FOURTH) long @Nullable [] atAnySite)
       implements Scan<FoundWatchedNames> {}
 
   /**

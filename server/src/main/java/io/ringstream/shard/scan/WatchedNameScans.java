@@ -87,6 +87,7 @@ final class WatchedNameScans {
     private final BitSet wanted;
     private final BitSet eachNeighbor;
     private final BitSet eachEntity;
+    private final BitSet atAnySite;
     private final boolean wantsPatterns;
     private final HashFunction fingerprints;
     private final LinkScan scan;
@@ -106,13 +107,15 @@ final class WatchedNameScans {
       eachNeighbor = BitSet.valueOf(request.eachNeighbor());
       eachEntity =
           request.eachEntity() == null ? new BitSet() : BitSet.valueOf(request.eachEntity());
+      atAnySite = request.atAnySite() == null ? new BitSet() : BitSet.valueOf(request.atAnySite());
       wantsPatterns = table.hasPatternAmong(wanted);
       fingerprints = Hashing.sipHash24(source.reader().seed(), ~source.reader().seed());
       long end = request.scope().end();
       boolean usesIndex =
           !wantsPatterns
               && wanted.cardinality()
-                  <= Math.min(MAX_INDEXED_NAMES, (end - request.from()) / LINKS_PER_LOOKUP);
+                  <= Math.min(MAX_INDEXED_NAMES, (end - request.from()) / LINKS_PER_LOOKUP)
+              && wanted.stream().noneMatch(name -> table.matchesAtAnySite(name, atAnySite));
       scan =
           new LinkScan(
               source,
@@ -172,6 +175,10 @@ final class WatchedNameScans {
           };
       for (int word = 0; word < words.size(); word++) {
         table.forEachEqual(words.bytes(), words.start(word), words.end(word), collect);
+        if (!atAnySite.isEmpty()) {
+          table.forEachAtAnySite(
+              words.bytes(), words.start(word), words.end(word), atAnySite, collect);
+        }
         if (wantsPatterns) {
           table.patterns().forEachMatch(words.bytes(), words.start(word), words.end(word), collect);
         }
@@ -192,7 +199,8 @@ final class WatchedNameScans {
       for (int name : names) {
         if (eachEntity.get(table.listOf(name))) {
           String entity = rows.chunk().names().text(end);
-          if (pairs.add(new Pair(name, entity))) {
+          boolean isListed = atAnySite.get(table.listOf(name)) && entity.equals(table.name(name));
+          if (!isListed && pairs.add(new Pair(name, entity))) {
             add(new Sighting(name, entity, 0, link));
           }
         } else if (eachNeighbor.get(table.listOf(name))) {

@@ -1,5 +1,8 @@
 package io.ringstream.shard.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.model.search.AnySite;
 import io.ringstream.model.search.PatternTable;
 import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.watch.LinkWatches;
@@ -78,6 +81,30 @@ final class WatchedNameTable {
       if (Arrays.equals(bytes, from, to, names.utf8(), names.start(i), names.ends()[i])) {
         visitor.accept(number);
       }
+    }
+  }
+
+  boolean matchesAtAnySite(int number, BitSet listsAtAnySite) {
+    return listsAtAnySite.get(listOf(number)) && AnySite.mayGetASite(name(number));
+  }
+
+  /**
+   * Visits the names in those lists that equal this one without its site. A list that also has it
+   * with its site would alert twice, and is passed over.
+   */
+  void forEachAtAnySite(byte[] bytes, int from, int to, BitSet among, IntConsumer visitor) {
+    byte[] bare = AnySite.withoutSite(bytes, from, to);
+    if (bare != null) {
+      forEachEqual(
+          bare,
+          0,
+          bare.length,
+          number -> {
+            if (matchesAtAnySite(number, among)
+                && !lists.get(listOf(number)).contains(new String(bytes, from, to - from, UTF_8))) {
+              visitor.accept(number);
+            }
+          });
     }
   }
 

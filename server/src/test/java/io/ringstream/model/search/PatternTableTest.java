@@ -27,6 +27,22 @@ class PatternTableTest {
   }
 
   @Test
+  void aUserIsMatchedInEveryWholeRealmWithThatFirstLabel() {
+    assertThat(
+            matching(
+                "account:ann@corp.*",
+                "account:ann@corp.example",
+                "account:ann@corp",
+                "account:ann@corps.example",
+                "account:bob@corp.example"))
+        .containsExactly("account:ann@corp.example");
+    assertThat(
+            matching(
+                "account:ann@fifteen-letters.*", "account:ann@fifteen-letters-and-more.example"))
+        .hasSize(1);
+  }
+
+  @Test
   void aSingleAddressIsMatchedAtEverySiteAndInEverySpelling() {
     assertThat(
             matching(
