@@ -32,4 +32,6 @@ A cut could fall between a renaming and that result, so jobs wait while any watc
 For a watched machine, its short name, DNS name and account are now resolved by the real `Assets`, under the settings before and after. A realm's name comes from `RealmNames`, and an upgrade's from `LevelRenames`.
 We did not run whole records under both settings, as the test does: a watch has names, and no records.
 
+The test found three more misses in 1,500 seeds: an address that had come back from a site, a machine that had been gained at a site and left the assets, and a machine's account whose short realm had two entries.
+
 A sensor that leaves one site for another without `token site`, and an address that the assets take from a machine, are not followed. Nothing tells those from a new branch or another machine, and following them would grow every watch with each day's leases.

@@ -145,7 +145,7 @@ record NameRenaming(
     if (isEmpty()) {
       return found;
     }
-    var step = new Step(source.read(earlierAssets), source.read(assets), placed(beside));
+    var step = new Step(source.read(earlierAssets), source.read(assets), beside);
     var patterns = new TreeMap<Integer, String>();
     for (String name : names) {
       if (step.mayRename(name)) {
@@ -226,9 +226,11 @@ record NameRenaming(
     private final ListMultimap<String, String> listedAtSites = ArrayListMultimap.create();
 
     private final Set<String> placed;
+    private final Set<String> stated;
 
-    Step(Assets before, Assets after, Set<String> placed) {
-      this.placed = placed;
+    Step(Assets before, Assets after, Collection<String> beside) {
+      this.placed = placed(beside);
+      this.stated = placed.isEmpty() ? Set.of() : new HashSet<>(beside);
       this.before = before;
       this.after = after;
       if (matchesAnySite) {
@@ -254,6 +256,10 @@ record NameRenaming(
       var names = new ArrayList<String>();
       if (changesAssets()) {
         names.addAll(after.namesOf(name, table));
+        withWholeRealms(name)
+            .map(it -> after.resolve(it, 0, table))
+            .filter(after::isMachine)
+            .forEach(names::add);
         names.removeAll(before.namesOf(name, table));
         if (before.isMachine(name) && !after.isMachine(name)) {
           before.addressesOf(name).forEach(it -> names.addAll(after.namesOf(it, table)));
@@ -261,7 +267,8 @@ record NameRenaming(
       }
       if (!sites.isEmpty() || matchesAnySite) {
         Stream.concat(Stream.of(name), ofNames.addressesOf(name).stream())
-            .filter(address -> matchesAnySite || !placed.contains(address))
+            .filter(
+                address -> matchesAnySite || !placed.contains(address) || !stated.contains(name))
             .forEach(address -> atNewSites(address).forEach(names::add));
       }
       lostAliases(name).forEach(names::add);
@@ -306,6 +313,18 @@ record NameRenaming(
           .filter(alias -> ofNames.resolve(alias, 0, earlierTable).equals(machine))
           .map(alias -> after.resolve(alias, 0, table))
           .map(this::withRealmsName);
+    }
+
+    /**
+     * A machine's account as logs may have it, since the assets see it before its realm is short.
+     */
+    private Stream<String> withWholeRealms(String name) {
+      String realm = AccountNames.realmOf(name);
+      return name.contains("$@")
+          ? table.realms().entrySet().stream()
+              .filter(entry -> entry.getValue().name().equals(realm))
+              .map(entry -> name.substring(0, name.length() - realm.length()) + entry.getKey())
+          : Stream.empty();
     }
 
     private String withRealmsName(String entity) {

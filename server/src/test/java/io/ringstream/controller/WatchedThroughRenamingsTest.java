@@ -44,7 +44,8 @@ class WatchedThroughRenamingsTest extends RenamingFixture {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, 200);
+    // The last ones have each shown a miss.
+    return IntStream.concat(IntStream.range(0, 200), IntStream.of(271, 290, 737, 991));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.ringstream.controller.rename;
 
+import com.google.common.base.Suppliers;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
@@ -11,13 +12,16 @@ import io.ringstream.metadata.Spellings;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.watch.FollowedNames;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -155,9 +159,13 @@ public final class RenamingGuard {
       if (gain.isEmpty()) {
         continue;
       }
+      FollowedNames followed = watch.lists().followed();
+      Supplier<Set<String>> added =
+          Suppliers.memoize(() -> followed == null ? Set.of() : followed.added());
       List<Map.Entry<String, String>> inDoubt =
           gain.names().stream()
               .filter(pair -> renaming.isInDoubt(pair.getKey(), pair.getValue()))
+              .filter(pair -> !added.get().contains(pair.getKey()))
               .toList();
       records.add(gain.recordFor(watch.id()));
       state = state.apply(records.getLast());

@@ -69,11 +69,12 @@ record WatchGain(List<Map.Entry<String, String>> names, boolean toAnySite) {
           .filter(pair -> !list.contains(pair.getValue() + "/32"))
           // A watch on groups matches no pattern.
           .filter(pair -> !lists.isOnGroups() || !pair.getValue().endsWith(".*"))
-          // The name that brought such a machine in goes on matching by itself.
+          // The name that brought such a machine in goes on matching by itself, except at a site.
           .filter(
               pair ->
                   !added.contains(pair.getKey())
-                      || !renaming.isInDoubt(pair.getKey(), pair.getValue()))
+                      || !renaming.isInDoubt(pair.getKey(), pair.getValue())
+                      || list.contains(pair.getValue().replaceFirst("[^:]*/", "")))
           .forEach(lacking::add);
     }
     return lacking;
