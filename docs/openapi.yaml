@@ -2456,9 +2456,9 @@ paths:
         - name: Ringstream-Backup-Format
           in: header
           required: true
-          description: Must be `3`, which says that the backup will include the holds, watches, views, mappings, assets, realms and unfinished taggings. Otherwise the request gets 422.
+          description: Must be `4`, which says that the backup will include the holds, watches, views, mappings, assets, realms, unfinished taggings and all of `safeguards`. Until the upgrade to 0.4.1 is finalized, `3` serves too. Otherwise the request gets 422.
           schema: {type: string}
-          example: "3"
+          example: "4"
       responses:
         "200":
           description: The point. The cluster keeps nothing for it.
@@ -4336,6 +4336,27 @@ components:
             properties:
               name: {type: string, maxLength: 300}
               accounts: {type: array, maxItems: 8, items: {type: string, maxLength: 300}}
+        learned:
+          type: object
+          description: What the cluster has learned from its senders and cuts. Left out until the upgrade to 0.4.1 is finalized.
+          required: [claimed_realms, spellings, known_tags]
+          properties:
+            claimed_realms:
+              type: object
+              description: The name of each realm that got it from a logon. A restore sets only the other realms as an admin does.
+              additionalProperties: {type: string}
+            spellings:
+              type: array
+              description: The sites, realms and columns' titles that have shaped stored names.
+              maxItems: 512
+              items:
+                type: object
+                required: [sender, kind, value]
+                properties:
+                  sender: {type: string, maxLength: 300}
+                  kind: {enum: [site, realm, title]}
+                  value: {type: string}
+            known_tags: {type: array, maxItems: 512, items: {type: string}}
     BackupPage:
       type: object
       required: [reached, links, data]

@@ -34,7 +34,10 @@ public record Backup(
   /** A client sends this header with {@link #FORMAT} to say that it keeps all the settings. */
   public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
 
-  public static final String FORMAT = "3";
+  public static final String FORMAT = "4";
+
+  /** The format of the commands of 0.3.1 and 0.4.0, which serves until the upgrade is finalized. */
+  public static final String EARLIER_FORMAT = "3";
 
   public Backup {
     // Backups made by version 0.1 lack this field.
@@ -51,8 +54,29 @@ public record Backup(
   /** {@code now} in its predicate is {@code nowMillis}. */
   public record Tagging(String id, String tag, String where, long nowMillis) {}
 
-  /** What keeps a restored cluster from deleting links early, and from letting people back in. */
-  public record Safeguards(List<Jump> clockJumps, List<ShutOut> shutOut) {}
+  /**
+   * What keeps a restored cluster from deleting links early, from letting people back in, and from
+   * misreading names.
+   *
+   * @param learned null if the cluster was below feature level 4
+   */
+  public record Safeguards(
+      List<Jump> clockJumps,
+      List<ShutOut> shutOut,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Learned learned) {
+    public static final Safeguards NONE = new Safeguards(List.of(), List.of(), null);
+  }
+
+  /**
+   * What the cluster had learned from its senders and its cuts.
+   *
+   * @param claimedRealms the name of each realm that got it from a logon, and not from an admin
+   */
+  public record Learned(
+      Map<String, String> claimedRealms, List<Spelling> spellings, List<String> knownTags) {}
+
+  /** A {@code site}, a {@code realm} or a column's {@code title} that has shaped stored names. */
+  public record Spelling(String sender, String kind, String value) {}
 
   /**
    * Links that were received before {@code afterMillis} may be {@code aheadMillis} younger than

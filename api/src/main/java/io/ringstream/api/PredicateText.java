@@ -9,6 +9,13 @@ public final class PredicateText {
   private static final Pattern NOW = Pattern.compile("\\bnow\\b");
   private static final Pattern NAME = Pattern.compile("\\b(src|dst)\\b");
 
+  private static final Pattern RAW = Pattern.compile("(?i)rb?$");
+  private static final Pattern MACRO_OF_NOW =
+      Pattern.compile("\\b(all|exists|exists_one|map|filter)\\s*\\((?=\\s*now\\s*,)");
+
+  /** With a dot before it, the word may mean the time even there. */
+  private static final Pattern VARIABLE = Pattern.compile("(?<!\\.)\\bnow\\b");
+
   private PredicateText() {}
 
   /** False only if it surely does not use {@code now}. The word within a string is no use. */
@@ -35,27 +42,58 @@ public final class PredicateText {
     return text.toString();
   }
 
-  /** As much of the text as can be read with certainty, with spaces in place of its strings. */
+  /**
+   * As much of the text as can be read with certainty, with spaces in place of its strings, its
+   * comments and the variables of macros that are called {@code now}.
+   */
   private static String codeAtStart(String cel) {
     var code = new StringBuilder();
-    int at = 0;
-    // In a comment or a quoted name a quotation mark begins no string, so the rest all counts.
-    while (at < cel.length() && !cel.startsWith("//", at) && cel.charAt(at) != '`') {
-      String next = cel.substring(at, at + 1);
-      if (next.equals("\"") || next.equals("'")) {
-        String quote = cel.startsWith(next.repeat(3), at) ? next.repeat(3) : next;
-        int end = cel.indexOf(quote, at + quote.length());
-        if (end < 0 || cel.charAt(end - 1) == '\\') {
-          // Parsers differ on whether that ends a raw string.
-          break;
-        }
-        code.repeat(' ', end + quote.length() - at);
-        at = end + quote.length();
-      } else {
+    // In a quoted name a quotation mark begins no string, so the rest all counts.
+    for (int at = 0; at < cel.length() && cel.charAt(at) != '`'; at = code.length()) {
+      char next = cel.charAt(at);
+      if (next != '"' && next != '\'' && !cel.startsWith("//", at)) {
         code.append(next);
+        continue;
+      }
+      int end = next == '/' ? endOfComment(cel, at) : endOfString(cel, at);
+      if (end < 0) {
+        break;
+      }
+      code.repeat(' ', end - at);
+    }
+    MACRO_OF_NOW.matcher(code).results().toList().forEach(it -> hideVariable(code, it.end()));
+    return code.toString();
+  }
+
+  /** Negative if a lone carriage return may end it. */
+  private static int endOfComment(String cel, int start) {
+    int lineEnd = cel.indexOf('\n', start);
+    int end = lineEnd < 0 ? cel.length() : lineEnd;
+    return cel.indexOf('\r', start, end - 1) < 0 ? end : -1;
+  }
+
+  /** Negative if it has no certain end. */
+  private static int endOfString(String cel, int start) {
+    String mark = cel.substring(start, start + 1);
+    String quote = cel.startsWith(mark.repeat(3), start) ? mark.repeat(3) : mark;
+    boolean isRaw = RAW.matcher(cel).region(Math.max(0, start - 2), start).find();
+    for (int at = start + quote.length(); at < cel.length(); at++) {
+      if (cel.startsWith(quote, at)) {
+        // Parsers differ on whether that ends a raw string.
+        return isRaw && cel.charAt(at - 1) == '\\' ? -1 : at + quote.length();
+      } else if (!isRaw && cel.charAt(at) == '\\') {
         at++;
       }
     }
-    return code.toString();
+    return -1;
+  }
+
+  /** Up to the bracket that closes the macro whose arguments begin there. */
+  private static void hideVariable(StringBuilder code, int start) {
+    int end = start;
+    for (int depth = 1; end < code.length() && depth > 0; end++) {
+      depth += code.charAt(end) == '(' ? 1 : code.charAt(end) == ')' ? -1 : 0;
+    }
+    code.replace(start, end, VARIABLE.matcher(code.substring(start, end)).replaceAll("   "));
   }
 }

@@ -1,5 +1,7 @@
 package io.ringstream.client;
 
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Code;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Job;
 import io.ringstream.api.Receipt;
@@ -73,7 +75,19 @@ public final class Backups {
   }
 
   public Backup begin() {
-    Request request = new Request("GET", "/v1/backup").header(Backup.FORMAT_HEADER, Backup.FORMAT);
+    try {
+      return begin(Backup.FORMAT);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.INVALID_REQUEST) {
+        throw refusal;
+      }
+      // That node has yet to be upgraded.
+      return begin(Backup.EARLIER_FORMAT);
+    }
+  }
+
+  private Backup begin(String format) {
+    Request request = new Request("GET", "/v1/backup").header(Backup.FORMAT_HEADER, format);
     return transport.call(request, Backup.class, timeout);
   }
 

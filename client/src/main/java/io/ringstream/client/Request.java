@@ -2,6 +2,7 @@ package io.ringstream.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
 import io.ringstream.api.Revision;
@@ -18,6 +19,7 @@ final class Request {
   private final StringBuilder target;
   private String subject;
   private int uploadBytes;
+  private @Nullable Supplier<Object> derivedBody;
 
   Request(String method, String path) {
     this.method = method;
@@ -75,6 +77,19 @@ final class Request {
   Request json(Object value) {
     draft.method(method, BodyPublishers.ofByteArray(encode(value)));
     return header("Content-Type", "application/json");
+  }
+
+  /** For a change whose body depends on what its subject is. See {@link #derive}. */
+  Request jsonFrom(Supplier<Object> body) {
+    derivedBody = body;
+    return this;
+  }
+
+  /** Call it each time that the revision has been read, so that the body is no older than that. */
+  void derive() {
+    if (derivedBody != null) {
+      json(derivedBody.get());
+    }
   }
 
   Request text(String contentType, String text) {

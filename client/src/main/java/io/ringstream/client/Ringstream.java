@@ -412,12 +412,16 @@ public final class Ringstream implements AutoCloseable {
 
   /** Declares tags that are not in use yet, and forgets others. Returns all that are known. */
   public List<String> changeKnownTags(List<String> added, List<String> removed) {
-    var tags = new TreeSet<>(knownTags());
-    tags.addAll(added);
-    removed.forEach(tags::remove);
-    return call(
-            new Request("PUT", KNOWN_TAGS).json(new KnownTags(List.copyOf(tags))), KnownTags.class)
-        .tags();
+    Request request =
+        new Request("PUT", KNOWN_TAGS)
+            .jsonFrom(
+                () -> {
+                  var tags = new TreeSet<>(knownTags());
+                  tags.addAll(added);
+                  removed.forEach(tags::remove);
+                  return new KnownTags(List.copyOf(tags));
+                });
+    return call(request, KnownTags.class).tags();
   }
 
   /** Orders that matching links, past and future, be kept out of the groups. */

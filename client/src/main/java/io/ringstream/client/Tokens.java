@@ -1,5 +1,6 @@
 package io.ringstream.client;
 
+import java.util.function.UnaryOperator;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
@@ -151,6 +152,15 @@ public final class Tokens {
     call(new Request("PUT", "/v1/token-limits", name).about(PATH, name).json(limits));
   }
 
+  /** The same, with limits that are made from the present ones. Returns the new ones. */
+  public Token.Limits changeLimits(String name, UnaryOperator<Token.Limits> change) {
+    Request request =
+        new Request("PUT", "/v1/token-limits", name)
+            .about(PATH, name)
+            .jsonFrom(() -> change.apply(find(name).limits()));
+    return named(name, call(request)).limits();
+  }
+
   /** Sets when a token ends, also one that has expired. With null it never does. */
   public void setExpiry(String name, @Nullable Instant expiresAt) {
     Map<String, String> body = Map.of("expires_at", Objects.toString(expiresAt, "never"));
@@ -174,7 +184,11 @@ public final class Tokens {
   }
 
   private Token find(String name) {
-    return list().stream()
+    return named(name, list());
+  }
+
+  private static Token named(String name, List<Token> tokens) {
+    return tokens.stream()
         .filter(token -> token.name().equals(name))
         .findFirst()
         .orElseThrow(() -> Refusal.notFound("token named " + name));

@@ -147,6 +147,7 @@ final class Transport implements AutoCloseable {
             Code.PRECONDITION_FAILED,
             "Another change has come first, and stays. Try again if you still want this one.");
       }
+      request.derive();
       try {
         return call(request, type, deadline, Set.of());
       } catch (Refusal refusal) {

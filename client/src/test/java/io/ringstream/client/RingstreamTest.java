@@ -75,6 +75,24 @@ class RingstreamTest {
   }
 
   @Test
+  void aChangeThatStartsOverIsMadeFromWhatIsThereNow() throws IOException {
+    try (var node =
+            replying(
+                revision(4),
+                Reply.ok("{'tags':['typo']}"),
+                Reply.problem(412, "{}"),
+                revision(5),
+                Reply.ok("{'tags':[]}"),
+                Reply.ok("{'tags':['legal']}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      cluster.changeKnownTags(List.of("legal"), List.of());
+
+      assertThat(node.heard.getLast().body()).isEqualTo("{\"tags\":[\"legal\"]}");
+      assertThat(node.heard.getLast().headers().getFirst("If-Match")).isEqualTo("\"5\"");
+    }
+  }
+
+  @Test
   void aChangeThatSurelyHadNoEffectStartsOverAfterAConflict() throws IOException {
     try (var node =
             replying(

@@ -256,6 +256,8 @@ class BackupIT {
     assertThat(client.send(Request.put("/v1/holds/h", Map.of("keep", keep))).isSuccess()).isTrue();
     Request byOldCommand = Request.get("/v1/backup");
     assertThat(client.send(byOldCommand).toString()).contains("Upgrade the command");
+    Request byLastCommand = byOldCommand.header(Backup.FORMAT_HEADER, Backup.EARLIER_FORMAT);
+    assertThat(client.send(byLastCommand).toString()).contains("Upgrade the command");
     backup(old).requireSuccess();
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
     Await.until("that second", Instant::now, now -> now.getEpochSecond() > second);

@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
@@ -49,7 +50,7 @@ final class BackupUpdater {
     endpoint.serve(ListBackups.class, _ -> commit(CLUSTER, ClusterMetadata::backups));
     endpoint.serve(StartBackup.class, ask -> commit(ask.author(), it -> start(it, ask)));
     endpoint.serve(StartPolicyBackup.class, ask -> commit(CLUSTER, it -> startIfDue(it, ask)));
-    endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask)));
+    endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask, ownAfterMillis)));
     endpoint.serve(AdoptBackups.class, ask -> commit(ask.author(), BackupUpdater::adopt));
     endpoint.serve(
         AdvanceBackup.class,
@@ -110,7 +111,7 @@ final class BackupUpdater {
     return new BackupCatalog(started.all(), started.lastStartedMillis(), runs, started.lineage());
   }
 
-  static BackupCatalog delete(ClusterMetadata metadata, DeleteBackup ask) {
+  static BackupCatalog delete(ClusterMetadata metadata, DeleteBackup ask, long ownAfterMillis) {
     BackupCatalog catalog = metadata.backups();
     BackupRecord backup = catalog.find(ask.id()).orElse(null);
     if (backup == null) {
@@ -125,6 +126,13 @@ final class BackupUpdater {
       throw new Refusal(
           Code.CONFLICT,
           "The backup %s is not deleted. %s".formatted(ask.id(), BackupCatalog.MAY_BE_A_COPY));
+    } else if (metadata.featureLevel() < FeatureLevels.THIRD
+        && !isOwn(backup, catalog, ownAfterMillis)
+        && !costsNothing) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The backup %s is not deleted, because this cluster may be a copy of the one that made it. In the original, finalize the upgrade and run \"ringstream backups adopt\". In a copy, add --forget."
+              .formatted(ask.id()));
     }
     return deleting(catalog, backup);
   }

@@ -1,5 +1,9 @@
 package io.ringstream.controller;
 
+import io.ringstream.service.ClusterApi;
+import io.ringstream.metadata.ShardPositions;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
@@ -16,7 +20,6 @@ import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.SignOnState;
 import io.ringstream.metadata.StoredRestore;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.Author;
 import java.util.List;
@@ -60,24 +63,30 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
     }
   }
 
+  /** Unless none was ever saved, or a cut has dropped them all and none was saved since. */
   static boolean hasLinks(NextControllerState pendingState) {
-    return LongStream.of(pendingState.positions()).anyMatch(end -> end > 0);
+    long[] ends = pendingState.positions();
+    ClusterMetadata metadata = pendingState.metadata();
+    return LongStream.of(ends).anyMatch(end -> end > 0)
+        && metadata.jobs().all().stream()
+            .noneMatch(
+                job ->
+                    job.state() instanceof JobRecord.Done done
+                        && done.dropped() > 0
+                        && done.kept() == 0
+                        && metadata.mutes(job.number()).isEmpty()
+                        && ShardPositions.hasReached(job.positions(), ends));
   }
 
   static Refusal notFromThisBackup() {
     return new Refusal(
         Code.CONFLICT,
-        "This cluster has links, or a restore, that are not from this backup: use a new one.");
+        "This cluster has links, or a restore, that are not from this backup: use a new one. If it has only the links of a test, lift its holds and mutes, and drop them with \"ringstream cut --where true\".");
   }
 
   static void begin(
       NextControllerState pendingState, StoredRestore.Request request, List<String> notes) {
-    if (pendingState.metadata().featureLevel() < FeatureLevels.THIRD) {
-      // The backup may have fields with which a node of the earlier release would not start.
-      throw new Refusal(
-          Code.CONFLICT,
-          "A restore can begin once the upgrade is finalized: run \"ringstream upgrade finalize\".");
-    }
+    pendingState.metadata().requireFinalizedForRestore();
     var begun = new StoredRestore(request, StoredRestore.Progress.NONE.noting(notes, true));
     pendingState.revise(pendingState.metadata().withRestore(begun));
     audit(pendingState, Restore.AUDIT_ACTION, request);
@@ -146,7 +155,10 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
         safeguards.clockJumps().stream()
             .map(it -> new ClockJump(it.afterMillis(), it.toMillis(), it.aheadMillis()))
             .toList();
-    return metadata
+    Backup.Learned learned = safeguards.learned();
+    return (learned == null
+            ? metadata
+            : LearnedSettings.addTo(metadata, learned, ClusterApi.Jobs.MAX_KNOWN_TAGS))
         .withSignOn(signOn)
         .withClockJumps(new ClockJumps(metadata.clockJumps()).withRestored(jumps).all());
   }

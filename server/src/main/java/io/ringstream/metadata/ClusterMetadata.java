@@ -2,6 +2,7 @@ package io.ringstream.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.ringstream.api.Code;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.ringstream.api.Job;
@@ -429,6 +430,15 @@ public record ClusterMetadata(
   public void requireRestoredLinks() {
     if (restore != null && restore.lacksLinks()) {
       throw Refusal.unavailable(restore.warning());
+    }
+  }
+
+  /** A backup may have fields with which a node of the earlier release would not start. */
+  public void requireFinalizedForRestore() {
+    if (featureLevel < FeatureLevels.FOURTH) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "A restore can begin once the upgrade is finalized: run \"ringstream upgrade finalize\".");
     }
   }
 

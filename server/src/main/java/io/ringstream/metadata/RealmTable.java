@@ -74,6 +74,16 @@ public record RealmTable(Map<String, StoredRealm> realms) {
   }
 
   public RealmTable set(String realm, String name) {
+    requireFree(realm, name);
+    if (!realms.containsKey(realm)) {
+      requireRoomIn(realms);
+    }
+    var next = new TreeMap<>(realms);
+    next.put(realm, StoredRealm.settled(name, Realm.State.SET));
+    return new RealmTable(next);
+  }
+
+  private void requireFree(String realm, String name) {
     Optional<String> other =
         holdersOf(name)
             .filter(
@@ -85,12 +95,27 @@ public record RealmTable(Map<String, StoredRealm> realms) {
           Code.CONFLICT,
           "The realm %s has the name %s. Give it another first, as with \"ringstream realm set %1$s %1$s\"."
               .formatted(other.get(), name));
-    } else if (!realms.containsKey(realm) && realms.size() >= Realm.MAX_COUNT) {
+    }
+  }
+
+  private static void requireRoomIn(Map<String, StoredRealm> table) {
+    if (table.size() >= Realm.MAX_COUNT) {
       throw new Refusal(
           Code.CONFLICT, "There are " + Realm.MAX_COUNT + " realms already: remove one.");
     }
+  }
+
+  /** Adds those of a backup's claimed realms that are missing. It refuses a name that is taken. */
+  RealmTable withClaimed(Map<String, String> names) {
     var next = new TreeMap<>(realms);
-    next.put(realm, StoredRealm.settled(name, Realm.State.SET));
+    names.forEach(
+        (realm, name) -> {
+          if (!realms.containsKey(realm)) {
+            requireFree(realm, name);
+            requireRoomIn(next);
+            next.put(realm, StoredRealm.settled(name, Realm.State.CLAIMED));
+          }
+        });
     return new RealmTable(next);
   }
 

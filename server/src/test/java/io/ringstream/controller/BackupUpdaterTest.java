@@ -107,13 +107,28 @@ class BackupUpdaterTest {
   }
 
   @Test
+  void beforeTheFinalizeOnlyABackupThatThisProcessSawBeginIsDeleted() {
+    backUpDailyOn(List.of(ORIGINAL));
+    BackupRecord first = metadata.backups().all().getFirst();
+    ClusterMetadata old =
+        metadata
+            .withFeatureLevel(FeatureLevels.SECOND)
+            .withBackups(new BackupCatalog(List.of(first), first.startedMillis(), Map.of(), null));
+    var ask = new DeleteBackup(first.id(), false, ANN);
+
+    assertThatThrownBy(() -> BackupUpdater.delete(old, ask, first.startedMillis()))
+        .hasMessageContaining("may be a copy");
+    assertThat(BackupUpdater.delete(old, ask, 0).inState(BackupRecord.Deleting.class)).hasSize(1);
+  }
+
+  @Test
   void aCopyDeletesNoBackupOfTheOriginalOnRequestEither() {
     backUpDailyOn(List.of(ORIGINAL, COPY));
     String first = metadata.backups().all().getFirst().id();
 
-    assertThatThrownBy(() -> BackupUpdater.delete(metadata, new DeleteBackup(first, false, ANN)))
+    assertThatThrownBy(() -> BackupUpdater.delete(metadata, new DeleteBackup(first, false, ANN), ownAfterMillis))
         .hasMessageContaining("backups adopt");
-    commit(BackupUpdater.delete(metadata, new DeleteBackup(first, true, ANN)));
+    commit(BackupUpdater.delete(metadata, new DeleteBackup(first, true, ANN), ownAfterMillis));
     assertThat(states()).isEqualTo("[DONE]");
     assertThat(metadata.backups().isAdopted()).isFalse();
   }
@@ -220,8 +235,8 @@ class BackupUpdaterTest {
     start("a");
     end(new BackupRecord.Failed(NOON, "The key is wrong.", true, true));
 
-    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
-    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN), ownAfterMillis));
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN), ownAfterMillis));
 
     assertThat(metadata.backups().all())
         .extracting(BackupRecord::state)
@@ -266,7 +281,7 @@ class BackupUpdaterTest {
     metadata = metadata.with(new JobRecord(1, TestMetadata.largeCut(1), 8, new long[3], done));
     assertThat(metadata.purgeableJobs()).isZero();
 
-    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN), ownAfterMillis));
     commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE), time, ownAfterMillis));
 
     assertThat(metadata.purgeableJobs()).isOne();

@@ -3,6 +3,11 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.StoredRealm;
+import io.ringstream.api.Realm;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Refusal;
@@ -31,7 +36,7 @@ class RestoreUpdaterTest {
   private static final Backup.Safeguards SAFEGUARDS =
       new Backup.Safeguards(
           List.of(new Backup.Jump(10, 50, 40)),
-          List.of(new Backup.ShutOut("user:eve", List.of("7"))));
+          List.of(new Backup.ShutOut("user:eve", List.of("7"))), new Backup.Learned(Map.of("corp.example", "corp"), List.of(), List.of()));
 
   private final NextControllerState state =
       new NextControllerState(
@@ -126,6 +131,24 @@ class RestoreUpdaterTest {
 
     assertThat(state.metadata().clockJumps()).containsExactly(new ClockJump(10, 50, 40), own);
     assertThat(state.metadata().access().signOn().shutOutPeople()).isEqualTo(SAFEGUARDS.shutOut());
+    assertThat(state.metadata().naming().realms())
+        .containsEntry("corp.example", StoredRealm.settled("corp", Realm.State.CLAIMED));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3, 0, false", "4, 3, 0, true", "3, 2, 1, true", "3, 0, 0, true"})
+  void aClusterHasNoLinksOnceACutHasDroppedAllThatWereSaved(
+      long saved, long dropped, long kept, boolean hasLinks) {
+    var done = new JobRecord.Done(5, dropped, kept, true);
+    var cut = new JobRecord(1, TestMetadata.largeCut(1), 4, new long[] {3}, done);
+    var ledger =
+        new ControllerState.Ledger(
+            5, new long[] {saved}, List.of(List.of()), Map.of(), List.of(), null);
+    var tested =
+        new ControllerState(
+            1, TestMetadata.founding(1).with(cut), ledger, List.of(), WatchState.EMPTY);
+
+    assertThat(RestoreUpdater.hasLinks(new NextControllerState(tested))).isEqualTo(hasLinks);
   }
 
   @Test

@@ -65,6 +65,16 @@ class UnstatedSitesTest {
         .hasMessageContaining("upgrade finalize");
   }
 
+  @Test
+  void theSensorsOfAnOlderBackupAwaitTheirSitesIfSeveralHaveNone() {
+    Token oslo = sensor("oslo").withSite("oslo");
+
+    assertThat(UnstatedSites.awaitedIn(List.of(sensor("a"), sensor("b"), oslo)))
+        .extracting(Token::site)
+        .containsExactly(SiteNames.AWAITED, SiteNames.AWAITED, "oslo");
+    assertThat(UnstatedSites.awaitedIn(List.of(sensor("a"), oslo))).noneMatch(Token::awaitsSite);
+  }
+
   private void request(String name, String site, Map<String, String> facts) {
     AccessTokenUpdater.set(state, new SetToken(sensor(name), site, facts, Author.cluster("test")));
   }

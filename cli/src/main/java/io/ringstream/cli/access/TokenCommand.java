@@ -153,14 +153,7 @@ public final class TokenCommand implements Callable<Integer> {
   void limit(@Parameters(paramLabel = "NAME") String name, @Mixin LimitOptions options)
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
-      Token.Limits limits =
-          options.limits(
-              cluster.tokens().list().stream()
-                  .filter(token -> token.name().equals(name))
-                  .map(Token::limits)
-                  .findFirst()
-                  .orElse(Token.Limits.NONE));
-      cluster.tokens().limit(name, limits);
+      Token.Limits limits = cluster.tokens().changeLimits(name, options::limits);
       remote.show(
           Map.of("name", name, "limits", limits),
           terminal -> terminal.print(name + ": " + describe(limits)));

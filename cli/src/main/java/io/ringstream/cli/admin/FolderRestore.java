@@ -2,6 +2,7 @@ package io.ringstream.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.restore.SettingsRestore;
 import io.ringstream.admin.restore.WatchRestore;
 import io.ringstream.api.Answer;
@@ -45,7 +46,7 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.id(),
               contents.links(),
               !withWebhooks,
-              contents.point().safeguards());
+              LearnedSettings.safeguardsOf(contents.point()));
       // Every failure asks for --resume, so that alone is no choice between two holds.
       boolean keepsOwnHolds = steps.begin(resume) && resume;
       var settings =

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.metadata.LearnedSettings;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Maps;
 import io.ringstream.api.Backup;
@@ -148,7 +150,8 @@ public record BackupRestoreService(
         metadata.clockJumps().stream()
             .map(it -> new Backup.Jump(it.afterMillis(), it.toMillis(), it.aheadMillis()))
             .toList(),
-        metadata.access().signOn().shutOutPeople());
+        metadata.access().signOn().shutOutPeople(),
+ metadata.featureLevel() >= FeatureLevels.FOURTH ? LearnedSettings.of(metadata) : null);
   }
 
   /**

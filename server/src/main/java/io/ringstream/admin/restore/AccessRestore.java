@@ -27,13 +27,13 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
 
   /** The backup's, with the people who were shut out after it. Null if there are none. */
   Backup.@Nullable Safeguards safeguards(Backup.@Nullable Safeguards ofBackup) {
-    var none = new Backup.Safeguards(List.of(), List.of());
+    var none = Backup.Safeguards.NONE;
     Backup.Safeguards then = Objects.requireNonNullElse(ofBackup, none);
     List<Backup.ShutOut> later = since == null ? List.of() : since.shutOut();
     var all =
         new Backup.Safeguards(
             then.clockJumps(),
-            Stream.concat(then.shutOut().stream(), later.stream()).distinct().toList());
+            Stream.concat(then.shutOut().stream(), later.stream()).distinct().toList(), then.learned());
     return all.equals(none) ? null : all;
   }
 
@@ -45,12 +45,12 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
     RestoreHistory history = readHistory.get();
     List<Backup.ShutOut> people =
         since.shutOut().stream().filter(person -> !history.hasLetIn(person.name())).toList();
-    return people.isEmpty() ? null : new Backup.Safeguards(List.of(), people);
+    return people.isEmpty() ? null : new Backup.Safeguards(List.of(), people, null);
   }
 
   /**
    * Says what has become of each token, given the cluster's. Returns false if the revocations are
-   * unknown.
+   * unknown, or a token awaits its site.
    */
   boolean report(List<Token> own, Consumer<String> notes) {
     if (since == null) {
@@ -74,7 +74,14 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
                 TreeMap::new,
                 Collectors.mapping(Token::name, Collectors.joining(", "))))
         .forEach((outcome, names) -> notes.accept(outcome + ": " + names + "."));
-    return true;
+    List<String> awaiting = own.stream().filter(Token::awaitsSite).map(Token::name).toList();
+    if (!awaiting.isEmpty()) {
+      notes.accept(
+          "Run \"ringstream token site NAME SITE\" for each of these sensor tokens, with '' as the site of those in the main network. Until then their private addresses are refused: "
+              + String.join(", ", awaiting)
+              + ".");
+    }
+    return awaiting.isEmpty();
   }
 
   private String outcome(Token token, List<Token> own) {

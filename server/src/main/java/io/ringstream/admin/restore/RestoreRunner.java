@@ -3,6 +3,8 @@ package io.ringstream.admin.restore;
 import static io.ringstream.admin.backup.BlockingCalls.await;
 import static io.ringstream.admin.backup.BlockingCalls.call;
 
+import io.ringstream.controller.UnstatedSites;
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
@@ -98,6 +100,7 @@ final class RestoreRunner {
   }
 
   private void prepare(StoredBackupReader backup) {
+    context.metadata().metadata().requireFinalizedForRestore();
     SettingsBackup.Head head = backup.settings().head();
     Restored restored = restoredFirst(access(backup, head), head);
     // Every failure asks for --resume, so that alone is no choice between two holds.
@@ -177,14 +180,13 @@ final class RestoreRunner {
 
   private AccessRestore access(StoredBackupReader backup, SettingsBackup.Head head) {
     return new AccessRestore(
-        head.tokens(),
+        LearnedSettings.areIn(head.point()) ? head.tokens() : UnstatedSites.awaitedIn(head.tokens()),
         backup.revocations(request.options().withTokens() ? head.tokens() : List.of()).orElse(null),
         request.options().withTokens());
   }
 
   private Restored restoredFirst(AccessRestore access, SettingsBackup.Head head) {
-    Backup.Safeguards safeguards = access.safeguards(head.point().safeguards());
-
+    Backup.Safeguards safeguards = access.safeguards(LearnedSettings.safeguardsOf(head.point()));
     return new Restored(access.tokensToAdd(), head.policies(), List.of(), safeguards);
   }
 

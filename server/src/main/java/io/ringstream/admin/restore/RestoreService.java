@@ -86,7 +86,9 @@ public final class RestoreService implements ClusterApi.Restores {
 
   @Override
   public CompletableFuture<Restore> report(Restore.Report report, Author author) {
-
+    if (report.safeguards() != null && report.safeguards().learned() != null) {
+      context.metadata().metadata().requireFinalizedForRestore();
+    }
     return ask(new ReportRestore(report, context.calendar().millis(), author));
   }
 

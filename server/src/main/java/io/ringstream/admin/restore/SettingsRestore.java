@@ -1,5 +1,6 @@
 package io.ringstream.admin.restore;
 
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.backup.BlockingCalls;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
@@ -194,17 +195,27 @@ public record SettingsRestore(
     }
   }
 
-  /** With the same names, new logons meet the restored ones. */
+  /**
+   * With the same names, new logons meet the restored ones. Those that no admin had set come with
+   * the safeguards.
+   */
   private void restoreRealms() {
+    Map<String, String> claimed = LearnedSettings.claimedRealmsOf(point);
+    if (!claimed.isEmpty() && !LearnedSettings.areIn(point)) {
+      notes.accept(
+          "The backup does not say which realms an admin had named. If you had, run \"ringstream realm set\" again for those among these: "
+              + String.join(", ", claimed.keySet())
+              + ".");
+    }
     Map<String, Realm> own = cluster.realms().realms();
     point
         .realms()
         .forEach(
             (realm, name) -> {
               Realm known = own.get(realm);
-              if (known == null) {
+              if (known == null && !claimed.containsKey(realm)) {
                 setRealm(realm, name);
-              } else if (!known.name().equals(name)) {
+              } else if (known != null && !known.name().equals(name)) {
                 notes.accept(
                     "This cluster calls the realm %s %s, and the backup calls it %s. This cluster's name stays."
                         .formatted(realm, known.name(), name));

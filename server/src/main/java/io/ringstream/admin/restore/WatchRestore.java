@@ -1,5 +1,8 @@
 package io.ringstream.admin.restore;
 
+import java.util.Set;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Code;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.watch.LostWebhooks;
@@ -20,7 +23,11 @@ public record WatchRestore(
     Function<String, Watch.Definition> definitions,
     boolean withWebhooks) {
 
-  /** Returns false if a webhook that the old cluster posted to could not be set. */
+  /** These refusals say nothing of the other watches. */
+  private static final Set<Code> OF_ONE_WATCH =
+      Set.of(Code.CONFLICT, Code.INVALID_REQUEST, Code.TOO_LARGE);
+
+  /** Returns false if a watch, or a webhook that the old cluster posted to, could not be set. */
   boolean run(RestoreTarget cluster, RestoreHistory history, Consumer<String> notes) {
     var allowed = new LinkedHashSet<>(cluster.webhookPrefixes());
     if (withWebhooks
@@ -31,6 +38,20 @@ public record WatchRestore(
     List<String> views = cluster.views().stream().map(View::id).toList();
     for (String id : ids) {
       Watch.Definition watch = definitions.apply(id);
+      try {
+        all &= restore(id, watch, cluster, history, views, allowed, notes);
+      } catch (Refusal refusal) {
+        if (!OF_ONE_WATCH.contains(refusal.code())) {
+          throw refusal;
+        }
+        notes.accept("The watch %s is left out. %s".formatted(id, refusal.detail()));
+        all = false;
+      }
+    }
+    return all;
+  }
+
+  private boolean restore(String id, Watch.Definition watch, RestoreTarget cluster, RestoreHistory history, List<String> views, Collection<String> allowed, Consumer<String> notes) {
       Watch.Definition own = cluster.watch(id).orElse(null);
       if (watch.owner() == null && own != null && own.owner() != null) {
         // Backups from before 0.3 name no owner, so an earlier try gave the watch one.
@@ -50,13 +71,13 @@ public record WatchRestore(
       } else if (watch.view() != null && !views.contains(watch.view())) {
         notes.accept(
             "The watch %s is left out, because there is no view %s.".formatted(id, watch.view()));
-        all = false;
+        return false;
       } else if (url == null || !withWebhooks) {
         cluster.setWatch(id, watch.withoutWebhook());
       } else if (lacksSecrets) {
         notes.accept(LostWebhooks.note(id, watch));
         cluster.setWatch(id, watch.withoutWebhook());
-        all = false;
+        return false;
       } else if (!isUnder(prefixes, url)) {
         notes.accept("The watch " + id + " gets no webhook, because its prefix was withdrawn.");
         cluster.setWatch(id, watch.withoutWebhook());
@@ -68,10 +89,9 @@ public record WatchRestore(
                 + id
                 + " gets no webhook, because this cluster's prefixes were changed and do not allow it. Allow it, and run this again with --resume.");
         cluster.setWatch(id, watch.withoutWebhook());
-        all = false;
+        return false;
       }
-    }
-    return all;
+        return true;
   }
 
   private static boolean isUnder(Collection<String> prefixes, String url) {

@@ -28,8 +28,10 @@ public final class TimeOnlyHolds {
 
   /** A hold that keeps all that this one does, and by arrival what it keeps only by time. */
   public static String alsoByArrival(String keep) {
+    // A comment would swallow the closing bracket.
+    String closed = keep.contains("//") ? keep + "\n" : keep;
     return testsOnlyTime(keep)
-        ? "(%s) || (%s)".formatted(keep, RETENTION.matcher(keep).replaceAll("received"))
+        ? "(%s) || (%s)".formatted(closed, RETENTION.matcher(closed).replaceAll("received"))
         : keep;
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.endpoints;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -25,10 +26,12 @@ public record BackupEndpoints(ClusterApi cluster) {
 
   /** A caller that knows another format would leave things out, and report success. */
   public CompletableFuture<Backup> begin(AdmittedRequest call) {
-    if (!Backup.FORMAT.equals(call.header(Backup.FORMAT_HEADER))) {
+    String format = call.header(Backup.FORMAT_HEADER);
+    boolean isUpgrading = cluster.featureLevel() < FeatureLevels.FOURTH;
+    if (!Backup.FORMAT.equals(format) && !(isUpgrading && Backup.EARLIER_FORMAT.equals(format))) {
       throw new Refusal(
           Code.INVALID_REQUEST,
-          "A backup must include the holds, watches, views, mappings, assets, realms and unfinished taggings. Upgrade the command, or send the header %s: %s if your program saves those."
+          "A backup must include the holds, watches, views, mappings, assets, realms, unfinished taggings and all safeguards. Upgrade the command, or send the header %s: %s if your program saves those."
               .formatted(Backup.FORMAT_HEADER, Backup.FORMAT));
     }
     return cluster.backups().begin(call.caller());

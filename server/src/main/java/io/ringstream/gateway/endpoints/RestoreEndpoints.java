@@ -1,5 +1,12 @@
 package io.ringstream.gateway.endpoints;
 
+import java.util.TreeMap;
+import java.util.List;
+import io.ringstream.metadata.Spellings;
+import io.ringstream.ingest.format.table.NameKind;
+import io.ringstream.api.SenderFact;
+import io.ringstream.api.Realm;
+import com.google.common.base.Enums;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
@@ -97,12 +104,56 @@ public record RestoreEndpoints(ClusterApi cluster) {
   }
 
   private static Backup.Safeguards safeguards(JsonBody body) {
-    body.only("clock_jumps", "shut_out");
+    body.only("clock_jumps", "shut_out", "learned");
     return new Backup.Safeguards(
         body.objects("clock_jumps", ClockJumps.MAX_JUMPS).stream()
             .map(RestoreEndpoints::jump)
             .toList(),
-        body.objects("shut_out", MAX_SHUT_OUT).stream().map(RestoreEndpoints::shutOut).toList());
+        body.objects("shut_out", MAX_SHUT_OUT).stream().map(RestoreEndpoints::shutOut).toList(),
+        body.has("learned") ? learned(body.object("learned")) : null);
+  }
+
+  private static Backup.Learned learned(JsonBody body) {
+    body.only("claimed_realms", "spellings", "known_tags");
+    JsonBody realms = body.object("claimed_realms");
+    var claimed = new TreeMap<String, String>();
+    for (String realm : realms.fields()) {
+      String name = realms.text(realm);
+      if (!Realm.canHaveShortName(realm)
+          || !List.of(realm, Realm.firstLabel(realm)).contains(name)) {
+        throw StrictDecoding.invalid(
+            "claimed_realms", "must map whole realms to themselves or to their first labels");
+      }
+      claimed.put(realm, name);
+    }
+    List<String> tags = body.texts("known_tags", ClusterApi.Jobs.MAX_KNOWN_TAGS);
+    tags.forEach(tag -> StrictDecoding.name("known_tags", tag, 1, Link.MAX_TAG_BYTES));
+    return new Backup.Learned(
+        claimed,
+        body.objects("spellings", Spellings.MAX_USES).stream()
+            .map(RestoreEndpoints::spelling)
+            .toList(),
+        tags);
+  }
+
+  private static Backup.Spelling spelling(JsonBody body) {
+    body.only("sender", "kind", "value");
+    String kind = body.text("kind");
+    String value = body.text("value");
+    boolean isTitle = Enums.getIfPresent(NameKind.class, value).isPresent();
+    return new Backup.Spelling(
+        StrictDecoding.name("sender", body.text("sender"), 0, MAX_ID_BYTES),
+        kind,
+        switch (kind) {
+          case "site" -> SenderFact.SITE.normalize(value);
+          case "realm" -> SenderFact.REALM.normalize(value);
+          default -> {
+            if (!kind.equals("title") || !isTitle) {
+              throw StrictDecoding.invalid("spellings", "must be sites, realms or known titles");
+            }
+            yield value;
+          }
+        });
   }
 
   private static Backup.Jump jump(JsonBody body) {

@@ -126,7 +126,7 @@ class AccessRestoreTest {
     files.update("c", new Revocations(List.of("retired"), List.of(eve)), Set.of());
 
     assertThat(access().tokensToAdd()).containsExactly(SENSOR.withoutPrevious());
-    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(eve)));
+    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(eve), null));
     assertThat(access().report(access().tokensToAdd(), notes::add)).isTrue();
     assertThat(notes)
         .satisfiesExactly(
@@ -148,7 +148,7 @@ class AccessRestoreTest {
     files.update("c", new Revocations(List.of(), List.of(MAL)), Set.of(MAL.name()));
 
     files.update("c", Revocations.NONE, Set.of());
-    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL)));
+    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL), null));
 
     files.update("c", Revocations.NONE, Set.of(MAL.name()));
     assertThat(access().safeguards(null)).isNull();
@@ -170,7 +170,7 @@ class AccessRestoreTest {
     var letIn = new AuditEntry(1, Instant.EPOCH, "ann", "person.let-in", MAL.name(), "");
 
     assertThat(access().stillToShutOut(() -> new RestoreHistory(List.of(), 0)))
-        .isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL)));
+        .isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL), null));
     assertThat(access().stillToShutOut(() -> new RestoreHistory(List.of(letIn), 0))).isNull();
   }
 

@@ -2,6 +2,9 @@ package io.ringstream.admin.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Code;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.ringstream.KnownBug;
@@ -118,7 +121,7 @@ class SettingsRestoreTest {
 
   @Test
   void aHoldWithOnlyTodaysMeaningComesBackAsItWas() {
-    assertThat(restoreHolds(Map.of("h", "src < '～'"), new Backup.Safeguards(List.of(), List.of())))
+    assertThat(restoreHolds(Map.of("h", "src < '～'"), Backup.Safeguards.NONE))
         .isTrue();
     assertThat(written).containsExactly("src < '～'");
   }
@@ -128,13 +131,44 @@ class SettingsRestoreTest {
     String meant = "now - duration('1h') <= time";
     var holds = Map.of("h", "sensor == 's' && time >= now - duration('1h')", "meant", meant);
 
-    assertThat(restoreHolds(holds, new Backup.Safeguards(List.of(), List.of()))).isTrue();
+    assertThat(restoreHolds(holds, Backup.Safeguards.NONE)).isTrue();
 
     assertThat(written)
         .containsExactly(
             "(sensor == 's' && time >= now - duration('1h')) || (sensor == 's' && received >= now - duration('1h'))",
             meant);
     assertThat(notes).singleElement().asString().startsWith("The hold h tested only time");
+  }
+
+  @Test
+  void aHoldThatEndsInACommentIsWidenedToo() {
+    restoreHolds(Map.of("h", "time >= now - duration('1h') // legal's"), Backup.Safeguards.NONE);
+
+    assertThat(PredicateCompiler.compile((String) written.getFirst(), Instant.EPOCH))
+        .isEqualTo(
+            PredicateCompiler.compile(
+                "time >= now - duration('1h') || received >= now - duration('1h')", Instant.EPOCH));
+  }
+
+  @Test
+  void aWatchThatIsRefusedIsNamedAndKeepsNoOtherOut() {
+    RestoreTarget plain = cluster(View.State.READY);
+    RestoreTarget refusing =
+        Reflection.newProxy(
+            RestoreTarget.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("setWatch") && arguments[0].equals("big")) {
+                throw new Refusal(Code.CONFLICT, "No room.");
+              }
+              return method.invoke(plain, arguments);
+            });
+    var watches =
+        new WatchRestore(
+            List.of(), List.of("big", "vip"), id -> Watch.Definition.of(List.of(id), null), true);
+
+    assertThat(watches.run(refusing, new RestoreHistory(List.of(), 0), notes::add)).isFalse();
+    assertThat(notes).containsExactly("The watch big is left out. No room.");
+    assertThat(written).containsExactly(Watch.Definition.of(List.of("vip"), null));
   }
 
   @Test

@@ -31,6 +31,7 @@ final class Schema {
           Map.entry("Policy.Aging maxLinks", FeatureLevels.THIRD),
           Map.entry("Policy.Aging maxLinksByToken", FeatureLevels.THIRD),
           Map.entry("Policy.Aging everySeconds", FeatureLevels.THIRD),
+          Map.entry("Backup.Safeguards learned", FeatureLevels.FOURTH),
           Map.entry("Token facts", FeatureLevels.THIRD),
           Map.entry("Watch.Definition follows", FeatureLevels.THIRD),
           Map.entry("Backup safeguards", FeatureLevels.SECOND),

@@ -26,4 +26,20 @@ class UseOfNowTest {
     assertThat(PredicateText.usesNow(timed)).isTrue();
     assertThat(PredicateText.usesNow("dst == %1$s || src == %1$s".formatted(text))).isFalse();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "// now's the time\n src == 'a'",
+        "// a\r\n src == 'it\\'s now' // now\n",
+        "src == 'a\\\\' || dst == r'now\\.'",
+        "tags.exists(now, (now == 'a') || now == ')')"
+      })
+  void fixingNowLeavesCommentsStringsAndVariablesAlone(String other) {
+    String fixed = PredicateText.withNow(other + " && time < now", Instant.EPOCH);
+
+    assertThat(fixed).isEqualTo(other + " && time < timestamp('1970-01-01T00:00:00Z')");
+    assertThat(PredicateText.usesNow(fixed)).isFalse();
+    PredicateCompiler.compile(fixed, Instant.EPOCH);
+  }
 }
