@@ -122,6 +122,28 @@ class ConsoleListsIT extends ConsoleFixture {
   }
 
   @Test
+  void aNameThatMayBeStoredInOtherCasesIsNotCalledUnseenOutright() {
+    entitiesIn("mcafee-srv\n198.51.100.200");
+
+    assertThat(browser.texts("tbody .badge")).containsExactly("not seen as spelled", "not seen");
+  }
+
+  @Test
+  void anAccountIsFoundWithItsRealmInCapitals() {
+    client.save(line("account:Ole.Berg@MILL", "account:MILL\\\\Admin2"));
+
+    assertThat(entitiesIn("ole.berg@mill\nmill\\admin2"))
+        .containsOnly("account:Ole.Berg@MILL", "account:MILL\\Admin2");
+  }
+
+  @Test
+  void aNetworkDoesNotFindItsFirstAddress() {
+    client.save(line("host:198.18.3.0", "host:198.18.3.1"));
+
+    assertThat(entitiesIn("198.18.3.0/24\n198.18.3.1")).containsOnly("host:198.18.3.1");
+  }
+
+  @Test
   void aUserWhoIsNamedLikeADomainIsFoundInAKnownRealm() {
     assertThat(entitiesIn("john.net\nother.test")).containsOnly("account:john.net@depot");
   }
@@ -215,7 +237,7 @@ class ConsoleListsIT extends ConsoleFixture {
   void aLongFeedOfDomainsIsCheckedInFull() {
     entitiesIn(IntStream.range(0, 60).mapToObj(n -> "d" + n + ".com").collect(joining("\n")));
 
-    assertThat(browser.texts("tbody .badge")).hasSize(60).containsOnly("not seen");
+    assertThat(browser.texts("tbody .badge")).hasSize(60).containsOnly("not seen as spelled");
   }
 
   @ParameterizedTest

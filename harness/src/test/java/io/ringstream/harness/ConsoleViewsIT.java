@@ -3,6 +3,10 @@ package io.ringstream.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 
+import java.util.Map;
+import io.ringstream.harness.http.Request;
+import io.ringstream.harness.http.Await;
+import io.ringstream.api.View;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import java.io.IOException;
@@ -48,6 +52,22 @@ class ConsoleViewsIT extends ConsoleFixture {
     open("#/look");
     browser.click("[name=view] [value=lateral]");
     browser.await("[aria-label='Largest groups'] .stamp", "view lateral");
+  }
+
+  @Test
+  void anAlertLeadsToItsGroupInTheViewOfItsWatch() {
+    client.send(Request.put("/v1/views/remote", Map.of("where", "kind == 'rdp'")));
+    Await.until(
+        "the view",
+        () -> client.send(Request.get("/v1/views/remote")).as(View.class),
+        view -> view.state() == View.State.READY);
+    client.send(Request.put("/v1/watches/case", Map.of("a", List.of("host:a"), "view", "remote")));
+    open("#/watches");
+    browser.await("[data-alert]", "in the view remote");
+
+    browser.click("a.evidence");
+
+    browser.await("main .stamp", "view remote");
   }
 
   @Test

@@ -38,6 +38,7 @@ function show() {
   tab.setAttribute("aria-current", "page");
   // An investigation is still there after a look at the orders or the ring.
   if (view === "look") tab.href = location.hash;
+  if (view === "merges") tab.href = address(view, { view: terms.view, growth: terms.growth });
   document.title = `${disarm((view === "look" && terms.a) || tab.firstChild.textContent)} · Ringstream`;
 
   // A change of the filter asks again, and whoever is typing there keeps the focus.

@@ -23,6 +23,7 @@ import {
   indicatorsIn,
   isDomain,
   isPattern,
+  mayHaveOtherCases,
   namesToLookUp,
   namesToWatch,
   otherReadingsOf,
@@ -151,12 +152,13 @@ export function indicators(list, freshness) {
       .sort((a, b) => b.size - a.size || (a.group ?? "").localeCompare(b.group ?? ""));
     const seen = new Set(rows.filter((row) => row.group).map((row) => row.indicator)).size;
     const isMuting = answer.mutes.length > 0;
-    const absent = isMuting ? "no unmuted link" : "not seen";
+    const absent = (it) =>
+      isMuting ? "no unmuted link" : mayHaveOtherCases(it) ? "not seen as spelled" : "not seen";
     const isUnsure = (reading) => spell(reading).some((it) => unsure.has(it));
     const isPartial = (it) =>
       unsure.size > 0 && [it, ...allPiecesOf(it), ...otherReadingsOf(it)].some(isUnsure);
     const verdict = (row) =>
-      row.group ? "known" : isPartial(row.indicator) ? "partly checked" : absent;
+      row.group ? "known" : isPartial(row.indicator) ? "partly checked" : absent(row.indicator);
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
       el(
@@ -199,7 +201,7 @@ export function indicators(list, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared, in lower case, in capitals, with capital initials, with their first part in capitals, and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
+        "Only whole names are compared, in lower case, in capitals, with capital initials, with their first part or their realm in capitals, and as they were pasted. So a name that is \"not seen as spelled\" may be stored in another mix of cases, such as FileSrv. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
       ),
     );
   });

@@ -11,6 +11,7 @@ const IPV6 = String.raw`[\da-f]*:[\da-f]*:[\da-f:.]*(?<!\.)`;
 const DOMAIN = String.raw`(?:[\p{L}\p{M}\d_-]+\.)+\p{L}[\p{L}\p{M}\d-]+`;
 const ADDRESS = new RegExp(`^(?:${IPV4}|${IPV6})$`, "i");
 const NETWORK = String.raw`(?:[\d.]+|(?:host:)?(?:[\w.-]+/)?(?:${IPV4}|${IPV6}))/\d{1,3}`;
+const IPV4_NETWORK = new RegExp(String.raw`(?<![\d.])(${IPV4})/(\d\d?)(?![\w/])`, "g");
 const PATTERN = new RegExp(String.raw`^(?:domain:)?\*\.|^${NETWORK}$`, "i");
 const SEPARATOR = /[,;|\t]/;
 const BULLET = /^(?:[-*+–—>]\s+|[•◦▪●‣·]\s*|\d{1,4}[.)]\s+)/;
@@ -127,6 +128,7 @@ export function hasIndicator(line) {
 export function otherReadingsOf(text) {
   const readings = (line) => {
     const words = line.split(/[\s,;"|]+/).map(trimmingsOf);
+    const networks = firstAddressesOfNetworksIn(line);
     return [
       ...partsOf(line),
       ...words.filter((trimmings) => trimmings.some(mayBeName)).flat(),
@@ -134,10 +136,23 @@ export function otherReadingsOf(text) {
       ...shapesIn(line),
       ...inQuotes(line),
       line,
-    ];
+    ].filter((it) => networks.size === 0 || !networks.has(hostIn(it)));
   };
   const all = linesOf(text).flatMap(readings);
   return [...new Set(all.filter((it) => it && !isPattern(it)).map(rearm))];
+}
+
+/**
+ * 10.2.3.0/24 does not name the host 10.2.3.0, but 10.0.0.5/22 may be a host with its port.
+ * @param {string} line
+ * @returns {Set<string | null>}
+ */
+function firstAddressesOfNetworksIn(line) {
+  /** @param {RegExpExecArray} network */
+  const beginsIt = ([, address, bits]) =>
+    Number(bits) < 32 &&
+    address.split(".").reduce((sum, it) => 256 * sum + Number(it), 0) % 2 ** (32 - Number(bits)) === 0;
+  return new Set([...refang(line).matchAll(IPV4_NETWORK)].filter(beginsIt).map(([, it]) => it));
 }
 
 function mayBeName(text) {
@@ -286,7 +301,25 @@ export function namesToLookUp(indicator) {
   const bare = PREFIXED.test(indicator) ? [] : prefixed.map((it) => it.replace(PREFIXED, ""));
   const all = [...new Set([...prefixed, ...bare.filter(Boolean)])];
   const cases = [inCapitals, withCapitalInitials, withFirstLabelInCapitals];
-  return [...new Set([...all, ...cases.flatMap((change) => all.map(change))])];
+  const cased = [...all, ...cases.flatMap((change) => all.map(change))];
+  return [...new Set([...cased, ...cased.map(withRealmInCapitals)])];
+}
+
+/**
+ * As in John.Smith@CORP, or CORP\Admin2.
+ * @param {string} name
+ */
+function withRealmInCapitals(name) {
+  return name.replace(/^(?:account:)?[\w.-]+(?=\\)|@[\w.-]+$/, inCapitals);
+}
+
+/**
+ * Whether it could be stored in a mix of letter cases that is not looked up, such as FileSrv.
+ * @param {string} indicator
+ */
+export function mayHaveOtherCases(indicator) {
+  const text = hostIn(indicator) ?? indicator.replace(PREFIXED, "");
+  return /\p{L}/u.test(text) && !ADDRESS.test(text) && !/^[\da-f]{32,}$/i.test(text);
 }
 
 /**

@@ -34,7 +34,8 @@ let shown = null;
  * @returns {Element}
  */
 export function viewPicker(chosen) {
-  const onchange = () => go(address(here().view, { ...here().terms, view: select.value }));
+  const onchange = () =>
+    go(address(here().view, { ...here().terms, view: select.value, until: null, skip: null }));
   const select = el("select", { name: "view", onchange });
   /** @param {string[]} ids */
   const offer = (ids) =>
@@ -115,7 +116,9 @@ export function makeViewButton(where, cleared) {
     const outer = chosen && shown?.id === chosen ? shown : null;
     if (chosen && !outer) return;
     const definition = {
-      where: outer ? `(${outer.where}) && ${where}` : where,
+      where: outer
+        ? `(${outer.where}${outer.where.includes("//") ? "\n" : ""}) && ${where}`
+        : where,
       refresh_seconds: outer?.refresh_seconds ?? undefined,
     };
     const result = el("div.result", {});

@@ -11,7 +11,7 @@ import { count, disarm, number, time } from "../text.js";
  * @typedef {{src: string, dst: string, time: string, kind: string}} Link
  * @typedef {{size: number, was: {size: number}[], added: number, links: Link[]}} Group
  * @typedef {{from: number, to: number, gap?: keyof typeof GAPS, omitted?: number, groups?: Group[]}} Step
- * @typedef {{to: number, group?: Group, remark?: string}} Row
+ * @typedef {{to: number, index: number, group?: Group, remark?: string}} Row
  */
 
 const PERIOD_MILLIS = 700;
@@ -38,37 +38,7 @@ const GAPS = {
  */
 export function mergesView(terms, signal) {
   const body = el("div", {}, panel("Merges", null, note("Asking…")));
-  const span = Number(terms.span) >= 1 ? Math.floor(Number(terms.span)) : USUAL_SPAN;
-  const scope = new URLSearchParams(terms.view ? { view: terms.view } : {});
-  /** @type {Row[]} */
-  let rows = [];
-  /** @type {number | undefined} */
-  let start;
-  let after = 0;
-
-  async function readOn() {
-    if (start === undefined) {
-      start = after = Math.max(0, (await call("GET", "status", undefined)).watermark - span);
-    }
-    for (let isBehind = true; isBehind && !signal.aborted;) {
-      /** @type {{watermark: number, steps: Step[]}} */
-      const page = await call("GET", `changes?after=${after}&${scope}`, undefined);
-      for (const step of page.steps) {
-        // Such a gap may stand for a cut, which may have dropped the links that are shown.
-        const earlier = step.gap && step.from === 0 ? [] : rows;
-        rows = [...rowsOf(step, Boolean(terms.growth)), ...earlier].slice(0, MOST_ROWS);
-      }
-      after = page.watermark;
-      isBehind = page.steps.length > 1;
-    }
-    const hasOlder = start > 0 && rows.length < MOST_ROWS;
-    return mergesPanel(
-      rows,
-      terms.view,
-      hasOlder && address("merges", { ...terms, span: 10 * span }),
-    );
-  }
-
+  const readOn = reader(terms, signal);
   poll(PERIOD_MILLIS, signal, async () =>
     patch(body, await readOn().catch((refusal) => panel("Merges", null, explain(refusal)))),
   );
@@ -76,7 +46,7 @@ export function mergesView(terms, signal) {
     type: "checkbox",
     name: "growth",
     checked: Boolean(terms.growth),
-    onchange: () => go(address("merges", { ...terms, growth: !terms.growth })),
+    onchange: () => go(address("merges", { view: terms.view, growth: !terms.growth })),
   });
   return el(
     "div.stack",
@@ -92,18 +62,76 @@ export function mergesView(terms, signal) {
 }
 
 /**
+ * A page begins with the newest row, or after the first `skip` rows of the step that ends at `until`.
+ * @param {Record<string, string>} terms
+ * @param {AbortSignal} signal
+ * @returns {() => Promise<Element>} reads what is new, and gives the panel
+ */
+function reader(terms, signal) {
+  /** @param {string} term */
+  const whole = (term) => (Number(terms[term]) >= 1 ? Math.floor(Number(terms[term])) : 0);
+  const [until, skip] = [whole("until") || Infinity, whole("skip")];
+  const scope = new URLSearchParams(terms.view ? { view: terms.view } : {});
+  let span = whole("span") || USUAL_SPAN;
+  /** @type {Row[]} */
+  let rows = [];
+  /** @type {number | undefined} */
+  let start;
+  let after = 0;
+  let hasOlder = false;
+
+  /** @param {Step} step */
+  function take(step) {
+    // Such a gap may stand for a cut, which may have dropped the links that are shown.
+    const isFirst = Boolean(step.gap) && step.from === 0;
+    const own = rowsOf(step, Boolean(terms.growth)).filter(
+      ({ to, index }) => isFirst || to < until || (to === until && index >= skip),
+    );
+    hasOlder &&= !isFirst;
+    // One row more than is shown says where the next page begins.
+    rows = [...own, ...(isFirst ? [] : rows)].slice(0, MOST_ROWS + 1);
+  }
+
+  /** @returns {Promise<Element>} */
+  async function readOn() {
+    if (start === undefined) {
+      const newest = (await call("GET", "status", undefined)).watermark;
+      start = after = Math.max(0, Math.min(newest, until) - span);
+      hasOlder = start > 0;
+    }
+    for (let isBehind = true; isBehind && !signal.aborted;) {
+      /** @type {{watermark: number, steps: Step[]}} */
+      const page = await call("GET", `changes?after=${after}&${scope}`, undefined);
+      page.steps.forEach(take);
+      after = page.watermark;
+      isBehind = page.steps.length > 1;
+    }
+    // An empty page would say that nothing has merged.
+    if (rows.length === 0 && hasOlder && !signal.aborted) {
+      [span, start] = [10 * span, undefined];
+      return readOn();
+    }
+    const next = rows.at(MOST_ROWS);
+    const older = next ? { until: next.to, skip: next.index } : hasOlder && { span: 10 * span };
+    return mergesPanel(
+      rows.slice(0, MOST_ROWS),
+      terms.view,
+      older && address("merges", { ...terms, ...older }),
+    );
+  }
+  return readOn;
+}
+
+/**
  * @param {Step} step
  * @param {boolean} withGrowth
  * @returns {Row[]}
  */
 function rowsOf({ to, gap, omitted, groups = [] }, withGrowth) {
-  if (gap) return [{ to, remark: GAPS[gap] }];
-  /** @type {Row[]} */
-  const rows = groups
-    .filter((it) => withGrowth || it.was.length > 1)
-    .map((group) => ({ to, group }));
+  if (gap) return [{ to, index: 0, remark: GAPS[gap] }];
+  const rows = groups.filter((it) => withGrowth || it.was.length > 1).map((group) => ({ group }));
   const remark = `${count(omitted ?? 0, "changed group")} did not fit into this step.`;
-  return omitted ? [{ to, remark }, ...rows] : rows;
+  return (omitted ? [{ remark }, ...rows] : rows).map((row, index) => ({ ...row, to, index }));
 }
 
 /**
@@ -121,7 +149,7 @@ function mergesPanel(rows, view, older) {
   ];
   return panel(
     "Merges",
-    el("span.stamp", {}, `The newest first, and ${MOST_ROWS} at most`),
+    el("span.stamp", {}, `The newest first, and ${MOST_ROWS} on a page`),
     rows.length > 0 ? table(columns, rows) : note("No groups have merged lately."),
     older &&
       el("footer", {}, el("span"), el("a", { id: "next-page", href: older }, "Look further back")),

@@ -50,9 +50,12 @@ export function confirmReplacing(old, next) {
     old.view && !next.view && `It leaves the view ${old.view}, so links outside it will alert too.`,
     old.webhook && !next.webhook && `Alerts will no longer be posted to ${old.webhook.origin}.`,
   ];
+  const replaced = groupRuleOf(old)
+    ? "its rule"
+    : `its ${count(old.names, "name")} and their expiry, its targets`;
   return confirm(
     `Replace the watch ${old.id}?`,
-    `This takes the place of its ${count(old.names, "name")} and their expiry, its targets, its view and its webhook. Names that have alerted do not alert again.`,
+    `This takes the place of ${replaced}, its view and its webhook. Names that have alerted do not alert again.`,
     "Replace it",
     el("p", {}, `Now: ${scopeOf(old)}. Set by ${disarm(old.set_by)} at ${time(old.set_at)} UTC.`),
     el("p", {}, `Afterwards: ${scopeOf(next)}.`),

@@ -3,12 +3,12 @@ import { address } from "../address.js";
 import { call, poll } from "../api.js";
 import { removalButton } from "../changes.js";
 import { el, patch } from "../dom.js";
-import { badge, button, confirm, entity, name, note, panel, table } from "../parts.js";
+import { badge, button, confirm, name, note, panel, table } from "../parts.js";
 import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
 import { count, disarm, number, time } from "../text.js";
-import { evidenceOf, watchedName } from "./evidence.js";
+import { entityOf, evidenceOf, watchedName } from "./evidence.js";
 import { findWatch, watchForm } from "./form.js";
 import { showNames } from "./names.js";
 import { groupRuleOf, scopeOf } from "./replace.js";
@@ -25,8 +25,9 @@ export function watchesView(terms, signal) {
   poll(PERIOD_MILLIS, signal, async () => {
     const read = readAndCorrect(form, () => call("GET", "watches"));
     const list = read.then((all) => watchesTable(all.watches), explain);
-    const page = alertsBefore(before).then(alertsPanel, (refusal) =>
-      panel("Alerts", null, explain(refusal)),
+    const page = Promise.all([alertsBefore(before), read]).then(
+      ([some, all]) => alertsPanel({ ...some, alerts: withViews(some.alerts, all.watches) }),
+      (refusal) => panel("Alerts", null, explain(refusal)),
     );
     patch(watches, await list);
     patch(alerts, await page);
@@ -49,15 +50,36 @@ async function alertsBefore(before) {
   return { alerts: page ? page.alerts.toReversed() : [], oldest, newest, after, last };
 }
 
+/**
+ * An alert does not name a view, so it gets the one that its watch has now.
+ * @param {{watch: string, at: string}[]} alerts
+ * @param {{id: string, view: string | null, set_at: string}[]} watches
+ */
+function withViews(alerts, watches) {
+  const byId = new Map(watches.map((watch) => [watch.id, watch]));
+  return alerts.map((alert) => {
+    const watch = byId.get(alert.watch);
+    if (!watch) return { ...alert, scope: "removed, so its view is unknown" };
+    const scope = watch.view ? `in the view ${disarm(watch.view)}` : "in all links";
+    const isSetAgain = Date.parse(watch.set_at) > Date.parse(alert.at);
+    return { ...alert, view: watch.view, scope: isSetAgain ? `set again, now ${scope}` : watch.view && scope };
+  });
+}
+
+/** @param {{watch: string, scope?: string | null}} alert */
+function watchOf({ watch, scope }) {
+  return [el("span.watch-id", { title: watch }, watch), scope && el("div.hint", {}, scope)];
+}
+
 function alertsPanel({ alerts, oldest, newest, after, last }) {
   const columns = [
     ["#", (alert) => number(alert.number), "number"],
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
-    ["Watch", (alert) => el("span.watch-id", { title: alert.watch }, alert.watch), "tight"],
+    ["Watch", watchOf, "tight"],
     ["Name", (alert) => [watchedName(alert), alert.link && linkOf(alert.link), groupOf(alert)]],
     [
       "Connected to",
-      (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b)),
+      (alert) => (alert.b === null ? el("span.hint", {}, "–") : entityOf(alert.b, alert)),
       "roomy",
     ],
     ["", evidence, "number"],
@@ -100,7 +122,7 @@ function evidence(alert) {
     "a.evidence",
     {
       href,
-      title: `It was true at watermark ${number(alert.watermark)}. This shows the whole graph as it is now.`,
+      title: `It was true at watermark ${number(alert.watermark)}. This shows ${alert.view ? "its view" : "the whole graph"} as it is now.`,
     },
     words,
   );
