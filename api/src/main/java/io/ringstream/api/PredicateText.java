@@ -33,6 +33,11 @@ public final class PredicateText {
     return word.matcher(code + cel.substring(code.length())).find();
   }
 
+  /** True only if that is surely found outside its strings and comments. */
+  public static boolean hasInCode(Pattern wanted, String cel) {
+    return wanted.matcher(codeAtStart(cel)).find();
+  }
+
   /** Puts that time in the place of each word that is surely a use of {@code now}. */
   public static String withNow(String cel, Instant now) {
     var text = new StringBuilder(cel);

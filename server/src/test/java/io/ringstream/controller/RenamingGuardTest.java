@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.metadata.StoredRestore;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Job;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
@@ -67,6 +69,26 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     assertThat(names("after")).isEqualTo(names("before"));
     assertThat(rounds.state().watches().watches().get("after").summary(null, false).names())
         .isOne();
+  }
+
+  @Test
+  void restoredWatchesGainNoNamesUntilAllAreSet() {
+    var request =
+        new StoredRestore.Request(
+            StoredRestore.Source.sent("monday", 0),
+            new Restore.Options("", null, false, false, false),
+            "admin",
+            0);
+    var restore =
+        new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.FINISHING));
+    rename(assets(DB1));
+    change(it -> it.withRestore(restore));
+    put("w", lists("host:10.0.0.7"));
+    assertThat(names("w")).containsExactly("host:10.0.0.7");
+
+    change(it -> it.withRestore(restore.with(restore.progress().at(Restore.Step.FINISHED))));
+
+    assertThat(names("w")).containsExactly("host:10.0.0.7", "host:db1.corp.example");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.ringstream.controller.job;
 
+import io.ringstream.api.PredicateText;
 import io.ringstream.metadata.ClusterMetadata;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ public final class TimeOnlyHolds {
   }
 
   private static boolean testsOnlyTime(String keep) {
-    return RETENTION.matcher(keep).find() && !ARRIVAL.matcher(keep).find();
+    return RETENTION.matcher(keep).find() && !PredicateText.hasInCode(ARRIVAL, keep);
   }
 
   /** A hold that keeps all that this one does, and by arrival what it keeps only by time. */

@@ -142,7 +142,7 @@ class SettingsRestoreTest {
 
   @Test
   void aHoldThatEndsInACommentIsWidenedToo() {
-    restoreHolds(Map.of("h", "time >= now - duration('1h') // legal's"), Backup.Safeguards.NONE);
+    restoreHolds(Map.of("h", "time >= now - duration('1h') // not received > x"), Backup.Safeguards.NONE);
 
     assertThat(PredicateCompiler.compile((String) written.getFirst(), Instant.EPOCH))
         .isEqualTo(
