@@ -161,7 +161,9 @@ class FollowedNamesIT {
       assertThat(run(each, "search account:")).contains("account:ann");
       assertThat(run(each, "hold list")).contains("The hold db also keeps");
     }
-    assertThat(run(restored, "hold set db --where dst=='host:10.0.0.7'"))
+    assertThat(command(restored, "hold set db --where dst=='host:10.0.0.7'").output())
+        .contains("host:10.0.0.7 becomes host:oslo/10.0.0.7");
+    assertThat(run(restored, "hold set db --where dst=='host:10.0.0.7'||dst=='host:oslo/10.0.0.7'"))
         .doesNotContain("also keeps");
   }
 
