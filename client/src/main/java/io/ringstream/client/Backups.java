@@ -1,10 +1,10 @@
 package io.ringstream.client;
 
-import io.ringstream.api.Refusal;
-import io.ringstream.api.Code;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.StoredBackup;
 import io.ringstream.api.Watch;
 import java.time.Duration;

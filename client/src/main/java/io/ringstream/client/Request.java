@@ -2,7 +2,6 @@ package io.ringstream.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
 import io.ringstream.api.Revision;
@@ -10,6 +9,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is not yet addressed to a node. One thread makes it up, and then sends it. */

@@ -3,15 +3,15 @@ package io.ringstream.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 
-import java.util.Map;
-import io.ringstream.harness.http.Request;
-import io.ringstream.harness.http.Await;
-import io.ringstream.api.View;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
+import io.ringstream.api.View;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 

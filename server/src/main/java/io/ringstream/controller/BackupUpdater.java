@@ -1,6 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
@@ -18,6 +17,7 @@ import io.ringstream.metadata.BackupLineage;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.Author;
 import java.util.List;
@@ -50,7 +50,8 @@ final class BackupUpdater {
     endpoint.serve(ListBackups.class, _ -> commit(CLUSTER, ClusterMetadata::backups));
     endpoint.serve(StartBackup.class, ask -> commit(ask.author(), it -> start(it, ask)));
     endpoint.serve(StartPolicyBackup.class, ask -> commit(CLUSTER, it -> startIfDue(it, ask)));
-    endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask, ownAfterMillis)));
+    endpoint.serve(
+        DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask, ownAfterMillis)));
     endpoint.serve(AdoptBackups.class, ask -> commit(ask.author(), BackupUpdater::adopt));
     endpoint.serve(
         AdvanceBackup.class,

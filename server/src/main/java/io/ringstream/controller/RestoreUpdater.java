@@ -1,9 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.service.ClusterApi;
-import io.ringstream.metadata.ShardPositions;
-import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
@@ -18,10 +14,14 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClockJump;
 import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.LearnedSettings;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.metadata.SignOnState;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.Author;
+import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;

@@ -2,9 +2,9 @@ package io.ringstream.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.ringstream.api.Code;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;

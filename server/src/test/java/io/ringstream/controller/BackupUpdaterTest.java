@@ -126,7 +126,9 @@ class BackupUpdaterTest {
     backUpDailyOn(List.of(ORIGINAL, COPY));
     String first = metadata.backups().all().getFirst().id();
 
-    assertThatThrownBy(() -> BackupUpdater.delete(metadata, new DeleteBackup(first, false, ANN), ownAfterMillis))
+    assertThatThrownBy(
+            () ->
+                BackupUpdater.delete(metadata, new DeleteBackup(first, false, ANN), ownAfterMillis))
         .hasMessageContaining("backups adopt");
     commit(BackupUpdater.delete(metadata, new DeleteBackup(first, true, ANN), ownAfterMillis));
     assertThat(states()).isEqualTo("[DONE]");

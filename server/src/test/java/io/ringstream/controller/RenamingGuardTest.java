@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.metadata.StoredRestore;
-import io.ringstream.api.Restore;
 import io.ringstream.api.Job;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
@@ -20,6 +19,7 @@ import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RealmTable;
 import io.ringstream.metadata.Spellings;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;

@@ -3,13 +3,9 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.StoredRealm;
-import io.ringstream.api.Realm;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
@@ -20,6 +16,8 @@ import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClockJump;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.StoredRealm;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.metadata.TestMetadata;
@@ -31,12 +29,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoreUpdaterTest {
   private static final Backup.Safeguards SAFEGUARDS =
       new Backup.Safeguards(
           List.of(new Backup.Jump(10, 50, 40)),
-          List.of(new Backup.ShutOut("user:eve", List.of("7"))), new Backup.Learned(Map.of("corp.example", "corp"), List.of(), List.of()));
+          List.of(new Backup.ShutOut("user:eve", List.of("7"))),
+          new Backup.Learned(Map.of("corp.example", "corp"), List.of(), List.of()));
 
   private final NextControllerState state =
       new NextControllerState(

@@ -810,7 +810,11 @@ public final class FakeCluster
             "name\npc1\n",
             new Backup.Safeguards(
                 List.of(new Backup.Jump(1, 3, 2)),
-                List.of(new Backup.ShutOut("user:eve", List.of("7"))), new Backup.Learned(Map.of("corp.example", "corp"), List.of(new Backup.Spelling("fw", "site", "oslo")), List.of("legal")))),
+                List.of(new Backup.ShutOut("user:eve", List.of("7"))),
+                new Backup.Learned(
+                    Map.of("corp.example", "corp"),
+                    List.of(new Backup.Spelling("fw", "site", "oslo")),
+                    List.of("legal")))),
         "begin");
   }
 

@@ -2,7 +2,6 @@ package io.ringstream.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.restore.SettingsRestore;
 import io.ringstream.admin.restore.WatchRestore;
 import io.ringstream.api.Answer;
@@ -15,6 +14,7 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
+import io.ringstream.metadata.LearnedSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

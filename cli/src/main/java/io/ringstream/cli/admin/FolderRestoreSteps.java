@@ -73,7 +73,8 @@ record FolderRestoreSteps(
   private void requireResumable(boolean resume) {
     AuditEntry begun = RestoreHistory.lastBeginning(new HttpTarget(cluster)).orElse(null);
     if (begun == null || !begun.subject().equals(backup)) {
-      throw new Failure("This cluster has links that are not from this backup: use a new one. If it has only the links of a test, lift its holds and mutes, and drop them with \"ringstream cut --where true\".");
+      throw new Failure(
+          "This cluster has links that are not from this backup: use a new one. If it has only the links of a test, lift its holds and mutes, and drop them with \"ringstream cut --where true\".");
     } else if (begun.at().plus(StoredRestore.RESUMABLE_FOR).isBefore(Instant.now())
         && lacksPages(RestoreTarget.ifFound(cluster.restores()::find))) {
       throw new Failure("The restore of this backup began over a week ago: use a new cluster.");

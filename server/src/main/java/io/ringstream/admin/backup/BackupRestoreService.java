@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.metadata.LearnedSettings;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Maps;
 import io.ringstream.api.Backup;
@@ -22,10 +20,12 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.Batch;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -151,7 +151,7 @@ public record BackupRestoreService(
             .map(it -> new Backup.Jump(it.afterMillis(), it.toMillis(), it.aheadMillis()))
             .toList(),
         metadata.access().signOn().shutOutPeople(),
- metadata.featureLevel() >= FeatureLevels.FOURTH ? LearnedSettings.of(metadata) : null);
+        metadata.featureLevel() >= FeatureLevels.FOURTH ? LearnedSettings.of(metadata) : null);
   }
 
   /**

@@ -33,7 +33,8 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
     var all =
         new Backup.Safeguards(
             then.clockJumps(),
-            Stream.concat(then.shutOut().stream(), later.stream()).distinct().toList(), then.learned());
+            Stream.concat(then.shutOut().stream(), later.stream()).distinct().toList(),
+            then.learned());
     return all.equals(none) ? null : all;
   }
 

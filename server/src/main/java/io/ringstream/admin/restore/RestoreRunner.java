@@ -3,8 +3,6 @@ package io.ringstream.admin.restore;
 import static io.ringstream.admin.backup.BlockingCalls.await;
 import static io.ringstream.admin.backup.BlockingCalls.call;
 
-import io.ringstream.controller.UnstatedSites;
-import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
@@ -14,11 +12,13 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.controller.UnstatedSites;
 import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
 import io.ringstream.controller.protocol.RestoreMessages.Restored;
 import io.ringstream.metadata.ClockJumps;
+import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
@@ -180,7 +180,9 @@ final class RestoreRunner {
 
   private AccessRestore access(StoredBackupReader backup, SettingsBackup.Head head) {
     return new AccessRestore(
-        LearnedSettings.areIn(head.point()) ? head.tokens() : UnstatedSites.awaitedIn(head.tokens()),
+        LearnedSettings.areIn(head.point())
+            ? head.tokens()
+            : UnstatedSites.awaitedIn(head.tokens()),
         backup.revocations(request.options().withTokens() ? head.tokens() : List.of()).orElse(null),
         request.options().withTokens());
   }

@@ -1,6 +1,5 @@
 package io.ringstream.admin.restore;
 
-import io.ringstream.metadata.LearnedSettings;
 import io.ringstream.admin.backup.BlockingCalls;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
@@ -9,6 +8,7 @@ import io.ringstream.api.PredicateText;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.View;
+import io.ringstream.metadata.LearnedSettings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.ringstream.gateway.endpoints;
 
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -10,6 +9,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.ClusterApi;
 import java.io.IOException;
 import java.io.InputStream;

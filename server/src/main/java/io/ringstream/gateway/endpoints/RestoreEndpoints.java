@@ -1,25 +1,25 @@
 package io.ringstream.gateway.endpoints;
 
-import java.util.TreeMap;
-import java.util.List;
-import io.ringstream.metadata.Spellings;
-import io.ringstream.ingest.format.table.NameKind;
-import io.ringstream.api.SenderFact;
-import io.ringstream.api.Realm;
 import com.google.common.base.Enums;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
+import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
+import io.ringstream.api.SenderFact;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.SignOnState;
+import io.ringstream.metadata.Spellings;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the HTTP endpoints that start a restore, and take it through its steps. */

@@ -126,7 +126,8 @@ class AccessRestoreTest {
     files.update("c", new Revocations(List.of("retired"), List.of(eve)), Set.of());
 
     assertThat(access().tokensToAdd()).containsExactly(SENSOR.withoutPrevious());
-    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(eve), null));
+    assertThat(access().safeguards(null))
+        .isEqualTo(new Backup.Safeguards(List.of(), List.of(eve), null));
     assertThat(access().report(access().tokensToAdd(), notes::add)).isTrue();
     assertThat(notes)
         .satisfiesExactly(
@@ -148,7 +149,8 @@ class AccessRestoreTest {
     files.update("c", new Revocations(List.of(), List.of(MAL)), Set.of(MAL.name()));
 
     files.update("c", Revocations.NONE, Set.of());
-    assertThat(access().safeguards(null)).isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL), null));
+    assertThat(access().safeguards(null))
+        .isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL), null));
 
     files.update("c", Revocations.NONE, Set.of(MAL.name()));
     assertThat(access().safeguards(null)).isNull();

@@ -2,19 +2,19 @@ package io.ringstream.admin.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.predicate.compile.PredicateCompiler;
-import io.ringstream.api.Refusal;
-import io.ringstream.api.Code;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.ringstream.KnownBug;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.compile.PredicateCompiler;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,8 +121,7 @@ class SettingsRestoreTest {
 
   @Test
   void aHoldWithOnlyTodaysMeaningComesBackAsItWas() {
-    assertThat(restoreHolds(Map.of("h", "src < '～'"), Backup.Safeguards.NONE))
-        .isTrue();
+    assertThat(restoreHolds(Map.of("h", "src < '～'"), Backup.Safeguards.NONE)).isTrue();
     assertThat(written).containsExactly("src < '～'");
   }
 
@@ -142,7 +141,8 @@ class SettingsRestoreTest {
 
   @Test
   void aHoldThatEndsInACommentIsWidenedToo() {
-    restoreHolds(Map.of("h", "time >= now - duration('1h') // not received > x"), Backup.Safeguards.NONE);
+    restoreHolds(
+        Map.of("h", "time >= now - duration('1h') // not received > x"), Backup.Safeguards.NONE);
 
     assertThat(PredicateCompiler.compile((String) written.getFirst(), Instant.EPOCH))
         .isEqualTo(
