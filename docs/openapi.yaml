@@ -4347,8 +4347,7 @@ components:
               additionalProperties: {type: string}
             spellings:
               type: array
-              description: The sites, realms and columns' titles that have shaped stored names.
-              maxItems: 512
+              description: The sites, realms and columns' titles that have shaped stored names. There may be 512, besides the titles.
               items:
                 type: object
                 required: [sender, kind, value]

@@ -8,4 +8,4 @@
 
 **Fix:** Each row has the view of its watch, and names it. If the watch has been set again or removed since, the row says so, because the view that it had then is not stored.
 
-**Test:** `ConsoleViewsIT.anAlertLeadsToItsGroupInTheViewOfItsWatch`.
+**Test:** `ConsoleViewsIT.anAlertLeadsToItsPathInTheViewOfItsWatch`.

@@ -6,6 +6,6 @@
 
 **Cause:** Each watch gained its new names as soon as it was set, as far as the limits allowed then.
 
-**Fix:** No watch gains names during the last step of a restore. Afterwards they do as far as there is room, and the status names the others.
+**Fix:** No watch gains names while a restore is running. Afterwards they do as far as there is room, and the status names the others.
 
 **Test:** `RenamingGuardTest.restoredWatchesGainNoNamesUntilAllAreSet`.

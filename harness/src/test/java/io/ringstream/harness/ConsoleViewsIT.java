@@ -55,18 +55,19 @@ class ConsoleViewsIT extends ConsoleFixture {
   }
 
   @Test
-  void anAlertLeadsToItsGroupInTheViewOfItsWatch() {
+  void anAlertLeadsToItsPathInTheViewOfItsWatch() {
     client.send(Request.put("/v1/views/remote", Map.of("where", "kind == 'rdp'")));
     Await.until(
         "the view",
         () -> client.send(Request.get("/v1/views/remote")).as(View.class),
         view -> view.state() == View.State.READY);
-    client.send(Request.put("/v1/watches/case", Map.of("a", List.of("host:a"), "view", "remote")));
+    client.send(Request.put("/v1/watches/case", Map.of("a", List.of("host:a"), "b", List.of("host:d"), "view", "remote")));
     open("#/watches");
     browser.await("[data-alert]", "in the view remote");
 
     browser.click("a.evidence");
 
+    browser.await("h2", "Connected by 3 links");
     browser.await("main .stamp", "view remote");
   }
 

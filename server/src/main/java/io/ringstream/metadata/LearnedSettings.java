@@ -41,6 +41,8 @@ public final class LearnedSettings {
     List<Backup.Spelling> spellings =
         Spellings.in(metadata).with(stated, 0).uses().stream()
             .map(Spellings.Use::spelling)
+            // It matters only to watches from before it, and a restore sets them all anew.
+            .filter(it -> it.kind() != Spelling.Kind.UPGRADE)
             .map(
                 it ->
                     new Backup.Spelling(

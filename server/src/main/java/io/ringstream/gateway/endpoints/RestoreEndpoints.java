@@ -130,7 +130,7 @@ public record RestoreEndpoints(ClusterApi cluster) {
     tags.forEach(tag -> StrictDecoding.name("known_tags", tag, 1, Link.MAX_TAG_BYTES));
     return new Backup.Learned(
         claimed,
-        body.objects("spellings", Spellings.MAX_USES).stream()
+        body.objects("spellings", Spellings.MAX_USES + NameKind.values().length).stream()
             .map(RestoreEndpoints::spelling)
             .toList(),
         tags);
