@@ -61,7 +61,10 @@ class ConsoleViewsIT extends ConsoleFixture {
         "the view",
         () -> client.send(Request.get("/v1/views/remote")).as(View.class),
         view -> view.state() == View.State.READY);
-    client.send(Request.put("/v1/watches/case", Map.of("a", List.of("host:a"), "b", List.of("host:d"), "view", "remote")));
+    client.send(
+        Request.put(
+            "/v1/watches/case",
+            Map.of("a", List.of("host:a"), "b", List.of("host:d"), "view", "remote")));
     open("#/watches");
     browser.await("[data-alert]", "in the view remote");
 
