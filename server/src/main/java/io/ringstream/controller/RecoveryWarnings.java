@@ -55,6 +55,12 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
         .ifPresent(warnings::add);
     whoHasTooManyReplicas().ifPresent(warnings::add);
     purgeWarning().ifPresent(warnings::add);
+    List<String> spent = liveness.tokenShares().spent(room.lastRoom(), metadata());
+    if (!spent.isEmpty()) {
+      warnings.add(
+          "These tokens have had their share of the disks' last room, and are refused so that the others can go on: %s. Order a cut or add space. If one is flooding, revoke it."
+              .formatted(String.join(", ", spent)));
+    }
 
     liveness
         .largeBatches()

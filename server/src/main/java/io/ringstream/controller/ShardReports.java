@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import java.util.Map;
+import java.util.stream.Stream;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReportOverQuota;
@@ -103,6 +105,7 @@ final class ShardReports {
     liveness.noteShort(shard, report.end() < rounds.state().ledger().positions()[shard]);
     throttle.waiting(shard, report.waitingLinks());
     liveness.noteSize(new NodeReport.ShardSize(shard, report.end(), report.storedBytes(), 0));
+    liveness.tokenShares().note(Objects.requireNonNullElse(report.taken(), Map.of()));
     diskRoom = null;
     return state -> {
       if (report.entry().epoch()
@@ -122,7 +125,7 @@ final class ShardReports {
           room.greatestCredit(shard),
           token,
           state.metadata().placements().routing().version(),
-          refused.given(room));
+          Stream.concat(refused.given(room).stream(), liveness.tokenShares().spent(room.lastRoom(shard), state.metadata()).stream()).distinct().toList());
     };
   }
 
@@ -163,6 +166,7 @@ final class ShardReports {
   private DiskRoom diskRoom(ControllerState state) {
     if (diskRoom == null) {
       diskRoom = DiskRoom.of(liveness, state, ringProgress);
+      liveness.tokenShares().age(diskRoom, state.metadata());
     }
     return diskRoom;
   }

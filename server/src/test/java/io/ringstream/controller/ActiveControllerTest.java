@@ -179,6 +179,7 @@ class ActiveControllerTest {
                   fences.getFirst(),
                   null,
                   null,
+                  null,
                   null));
       commitFor(200);
     }

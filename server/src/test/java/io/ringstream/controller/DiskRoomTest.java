@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Token;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -333,6 +335,70 @@ class DiskRoomTest {
     var next = new NextControllerState(state());
     new ReplicaReconciler(liveness, replaceAfter).reconcile(next);
     metadata = next.metadata();
+  }
+
+  @Test
+  void aFloodGetsHalfOfTheLastRoomAndTheOtherTokensGoOn() {
+    addTokens(Token.Role.SENSOR, "flood", "steady");
+    take("flood", 100_000_000);
+    take("steady", 1_000);
+
+    assertThat(spentAt(0.89)).isEmpty();
+    assertThat(spentAt(0.91)).containsExactly("flood");
+    assertThat(warnings()).anyMatch(it -> it.contains("the others can go on: flood."));
+    assertThat(spentAt(0.989)).containsExactly("flood");
+    assertThat(spentAt(0.7)).isEmpty();
+  }
+
+  @Test
+  void aTokenIsNotRefusedForRoomThatItCannotHaveTaken() {
+    addTokens(Token.Role.SENSOR, "flood", "steady");
+    take("steady", 1_000);
+
+    assertThat(spentAt(0.98)).isEmpty();
+  }
+
+  @Test
+  void whatATokenSentWhileThereWasPlentyOfRoomIsForgotten() {
+    addTokens(Token.Role.SENSOR, "flood", "steady");
+    take("steady", 10_000_000_000L);
+    for (int i = 0; i < 30; i++) {
+      nowMillis += 10_000;
+      spentAt(0.5);
+      liveness.tokenShares().age(room(), metadata);
+    }
+    take("flood", 100_000_000);
+
+    assertThat(spentAt(0.95)).containsExactly("flood");
+  }
+
+  @Test
+  void anOnlySenderAndAnAdminMayFillTheDisks() {
+    addTokens(Token.Role.SENSOR, "only");
+    addTokens(Token.Role.ADMIN, "root");
+    take("only", 100_000_000);
+    assertThat(spentAt(0.98)).isEmpty();
+
+    take("root", 100_000_000);
+    assertThat(spentAt(0.98)).containsExactly("only");
+  }
+
+  private void addTokens(Token.Role role, String... names) {
+    for (String name : names) {
+      var token = new Token(name, role, name + "'s", null, "test", Instant.EPOCH);
+      metadata = metadata.withAccessTokens(metadata.access().tokens().with(token));
+    }
+  }
+
+  private void take(String token, long links) {
+    liveness.tokenShares().note(Map.of(token, new DiskCredit(30 * links, links)));
+  }
+
+  /** The disks have 10,000 MB, and so are full at 99%. */
+  private List<String> spentAt(double nextFill) {
+    fill = nextFill;
+    beat(Math.round((1 - fill) * 10_000 * MB), 0, 1, 2, 3);
+    return liveness.tokenShares().spent(room().lastRoom(0), metadata);
   }
 
   private void beat(long freeBytes, int... nodes) {

@@ -212,6 +212,7 @@ public final class ControllerMessages {
    * @param behind the replicas that the leader has not waited for; null if there are none
    * @param incomplete those that have yet to fetch the links before a snapshot; null likewise
    * @param terms the shard's latest, while a replica that is behind may have a deposed leader's log
+   * @param taken by token, the batches that it has taken since its last report; null if there are none
    */
   public record ReportShardProgress(
       int node,
@@ -226,7 +227,8 @@ public final class ControllerMessages {
       @Nullable FencingToken fence,
       @Since(FeatureLevels.THIRD) @Nullable List<Integer> behind,
       @Since(FeatureLevels.FOURTH) @Nullable List<Integer> incomplete,
-      @Since(FeatureLevels.FOURTH) @Nullable List<TermStart> terms)
+      @Since(FeatureLevels.FOURTH) @Nullable List<TermStart> terms,
+      @Since(FeatureLevels.FOURTH) @Nullable Map<String, DiskCredit> taken)
       implements RpcRequest<ShardProgressResponse> {
     /** A report of a shard that has had no batch without links. */
     public ReportShardProgress(
@@ -252,6 +254,7 @@ public final class ControllerMessages {
           fence,
           null,
           null,
+          null,
           null);
     }
   }
@@ -265,7 +268,7 @@ public final class ControllerMessages {
    * @param room how much of the disks it may fill before it reports again
    * @param greatestRoom a batch beyond this need not wait, since only a cut can make room for it
    * @param routingVersion it must save no batch that was routed by an older version
-   * @param refusedSenders they are over their quota, and a disk is short of room
+   * @param refusedSenders a disk is short of room, and they are over their quota or their share
    */
   public record ShardProgressResponse(
       long end,

@@ -11,6 +11,10 @@ public record DiskCredit(long bytes, long links) {
   /** So little that the disks' margin holds it even if every shard takes it at once. */
   public static final DiskCredit SMALL = new DiskCredit(2 << 20, 16_384);
 
+  public DiskCredit plus(DiskCredit more) {
+    return new DiskCredit(bytes + more.bytes, links + more.links);
+  }
+
   public boolean covers(long batchBytes, long batchLinks) {
     return partFor(batchBytes, batchLinks) <= 1;
   }

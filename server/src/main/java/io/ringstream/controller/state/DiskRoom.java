@@ -45,11 +45,27 @@ public final class DiskRoom {
   /** About the most that a shard's log holds besides its segments. */
   private static final long LOG_BYTES = 32 << 20;
 
+  /** On a small disk, the links that are under way when a token is refused can take a margin. */
+  private static final int MARGINS_IN_LAST_ROOM = 2;
+
   private final NodeLiveness liveness;
   private final ClusterMetadata metadata;
   private final Map<Integer, Account> accounts = new HashMap<>();
   private final ShardSize[] shardSizes;
   private long linksBesideRestore = Long.MAX_VALUE;
+
+  /**
+   * The room between a disk's being short and its being full, of which some is used or promised.
+   *
+   * @param shardShare the part of all shards of which the disk has a replica
+   * @param forestShare the same for the forest
+   */
+  public record LastRoom(double bytes, double leftBytes, double shardShare, double forestShare) {
+    double mostBytesOf(DiskCredit batches) {
+      return (batches.bytes() + batches.links() * STORED_LINK_BYTES) * shardShare
+          + batches.links() * LINK_BYTES * forestShare;
+    }
+  }
 
   private enum Extent {
     SHARE,
@@ -190,6 +206,34 @@ public final class DiskRoom {
   /** What that extent of credit takes from the node's free room. */
   private static long adjustment(Account account, Extent extent) {
     return extent == Extent.GREATEST ? 0 : -account.promisedBytes;
+  }
+
+  /** Of the disk that has the least of it left. Empty if all have plenty of room, or are full. */
+  public Optional<LastRoom> lastRoom() {
+    return lastRoom(holders());
+  }
+
+  /** The same, among the disks of that shard. */
+  public Optional<LastRoom> lastRoom(int shard) {
+    return lastRoom(accountsOf(shard).stream());
+  }
+
+  private Optional<LastRoom> lastRoom(Stream<Account> among) {
+    return among
+        .filter(account -> !account.disk.full() && account.disk.fill() < 1)
+        .map(this::lastRoomOf)
+        .filter(room -> room.leftBytes() < room.bytes())
+        .min(Comparator.comparingDouble(room -> room.leftBytes() / room.bytes()));
+  }
+
+  private LastRoom lastRoomOf(Account account) {
+    long margin = account.disk.marginBytes();
+    double freeWhenShort = account.disk.freeBytes() - account.bytesUntilShort();
+    return new LastRoom(
+        Math.max(freeWhenShort - margin, (double) MARGINS_IN_LAST_ROOM * margin),
+        (double) account.disk.freeBytes() - account.promisedBytes - margin,
+        (double) account.shards / shardSizes.length,
+        account.forestShare);
   }
 
   /** Among the nodes that hold replicas, since no cut makes room on another. */

@@ -61,6 +61,7 @@ public final class NodeLiveness {
   private final StallTracker stalls = new StallTracker();
   private final ArchiveCopies archives = new ArchiveCopies();
   private final LargeBatches largeBatches;
+  private final TokenShares tokenShares;
   private final LaggingReplicas lagging;
 
   /** When a shard's leader first and last reported less than was acknowledged. */
@@ -93,6 +94,7 @@ public final class NodeLiveness {
   public NodeLiveness(LongSupplier clock, long startedMillis) {
     this.clock = clock;
     this.largeBatches = new LargeBatches(clock);
+    this.tokenShares = new TokenShares(clock);
     this.lagging = new LaggingReplicas(this::listeningMillis);
     this.startUpEndsMillis = startedMillis + START_UP_MILLIS;
     this.sinceMillis = clock.getAsLong();
@@ -208,6 +210,10 @@ public final class NodeLiveness {
 
   public ArchiveCopies archives() {
     return archives;
+  }
+
+  public TokenShares tokenShares() {
+    return tokenShares;
   }
 
   public LargeBatches largeBatches() {

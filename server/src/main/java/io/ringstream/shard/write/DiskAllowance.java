@@ -1,5 +1,8 @@
 package io.ringstream.shard.write;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.TreeMap;
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.DiskDemand;
 
@@ -15,6 +18,7 @@ final class DiskAllowance {
   private Total reported = Total.NONE;
   private Total largestWaiting = Total.NONE;
   private Total refused = Total.NONE;
+  private final Map<String, DiskCredit> takenByToken = new HashMap<>();
 
   /** A running total, since this leader began. */
   record Total(long bytes, long links) {
@@ -77,6 +81,15 @@ final class DiskAllowance {
 
   void noteTaken(PendingBatch batch) {
     taken = taken.plus(batch.bytes(), batch.chargedLinks());
+    takenByToken.merge(
+        batch.sender().token(), new DiskCredit(batch.bytes(), batch.chargedLinks()), DiskCredit::plus);
+  }
+
+  /** What has been taken from each token since the last call. */
+  Map<String, DiskCredit> takeCounts() {
+    var counts = new TreeMap<>(takenByToken);
+    takenByToken.clear();
+    return counts;
   }
 
   void noteStored(PendingBatch batch) {

@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import io.ringstream.controller.protocol.DiskCredit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -509,6 +510,7 @@ public final class ShardLeader {
     reportedBehind =
         controller.featureLevel() >= FeatureLevels.THIRD ? replicas.behind(synced) : List.of();
     reportedIncomplete = log.incompleteFollowers();
+    Map<String, DiskCredit> taken = disk.takeCounts();
     var report =
         new ReportShardProgress(
             endpoint.self(),
@@ -525,7 +527,8 @@ public final class ShardLeader {
             reportedIncomplete.isEmpty() ? null : reportedIncomplete,
             reportedBehind.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH
                 ? null
-                : latestTerms());
+                : latestTerms(),
+ taken.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH ? null : taken);
     loop.when(
         controller.report(report, REPORT_TIMEOUT_MILLIS),
         covered -> {
@@ -571,6 +574,9 @@ public final class ShardLeader {
     linksSinceReport -= linksReported;
     diskFull = covered.diskFull();
     refusedSenders = covered.refusedSenders();
+    for (String token : refusedSenders) {
+      appendQueue.refuseAll(batch -> batch.sender().token().equals(token), () -> overQuota(token));
+    }
     unacknowledged.removeIf(this::acknowledge);
     if (!diskFull && !mayTakeMore()) {
       appendQueue.refuseAll(
@@ -598,7 +604,7 @@ public final class ShardLeader {
   private static Refusal overQuota(String token) {
     return new Refusal(
         Code.DISK_FULL,
-        "A disk is short of room, and the token %s is well over its quota of links. Nothing was saved: send the batch again later."
+        "A disk is short of room, and the token %s is well over its quota of links, or has had its share of the last room. Nothing was saved: send the batch again later."
             .formatted(token));
   }
 

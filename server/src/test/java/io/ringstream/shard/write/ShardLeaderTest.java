@@ -331,6 +331,30 @@ class ShardLeaderTest {
   }
 
   @Test
+  void aReportSaysWhatEachTokenHasAdded() {
+    grantCredit(AMPLE_CREDIT);
+    save(new ClientKey("flood", "a"), "a", 7, TIMEOUT_MILLIS);
+    commit();
+
+    assertThat(peers.waiting(ReportShardProgress.class).getFirst().taken())
+        .hasEntrySatisfying("flood", taken -> assertThat(taken.links()).isEqualTo(7));
+  }
+
+  @Test
+  void aTokenThatIsRefusedLosesItsWaitingBatchesToo() {
+    var flood = save(new ClientKey("flood", "a"), "a", LARGE, TIMEOUT_MILLIS);
+    save("b", 2);
+
+    respond(
+        new ShardProgressResponse(
+            0, List.of(), AMPLE_CREDIT, false, room, greatestRoom, fence, routingVersion, List.of("flood")));
+    commit();
+
+    assertRefused(flood, Code.DISK_FULL);
+    assertThat(machine.store().end()).isEqualTo(2);
+  }
+
+  @Test
   void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
     var batch = save("a", 2);
     respond(
