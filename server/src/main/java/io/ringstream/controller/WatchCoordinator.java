@@ -85,6 +85,7 @@ final class WatchCoordinator implements WatchLog {
   private final LongReadPacer longReads;
   private final ChangeFence fence;
   private final LongSupplier doubtfulMillis;
+  private final LongSupplier freeDiskBytes;
   private final WatchUploadPlanner planner;
   private final EventLoop loop;
   private final GroupLookup lookup;
@@ -109,12 +110,14 @@ final class WatchCoordinator implements WatchLog {
       LongSupplier doubtfulMillis,
       WatchEnvironment world,
       long memoryBytes,
+      LongSupplier freeDiskBytes,
       WatchSwitchGuard.RingHealth rings) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
     this.quotas = new TokenBuckets(BURST_OF_CHANGES, CHANGE_EVERY_MILLIS, loop::nowMillis);
     this.fence = fence;
     this.doubtfulMillis = doubtfulMillis;
+    this.freeDiskBytes = freeDiskBytes;
     this.planner = new WatchUploadPlanner(calendar, world.random(), memoryBytes);
     this.loop = loop;
     this.lookup = world.lookup();
@@ -172,12 +175,21 @@ final class WatchCoordinator implements WatchLog {
 
   @Override
   public CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes) {
-    if (rounds.state().watches().alerts().isFull() && !hasEnded()) {
+    WatchState state = rounds.state().watches();
+    boolean mustWait =
+        state.alerts().isFull()
+            || (lacksDiskForAlerts() && changes.apply(state).stream().anyMatch(WatchLogRecord::raisesAlerts));
+    if (mustWait && !hasEnded()) {
       return loop.pause(FULL_LOG_PAUSE_MILLIS).thenCompose(_ -> commit(changes));
     }
     return decide(
         pendingState -> changes.apply(pendingState.watches()).forEach(pendingState::change),
         _ -> true);
+  }
+
+  /** The controller's log cannot wait for room, so the alerts wait before they enter it. */
+  private boolean lacksDiskForAlerts() {
+    return freeDiskBytes.getAsLong() < rounds.state().watches().alerts().diskBytesToGrow();
   }
 
   @Override
@@ -246,8 +258,11 @@ final class WatchCoordinator implements WatchLog {
           "A job waits until the watches can be checked. If the ring cannot be repaired, remove them (%s) with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised."
               .formatted(WatchedViewWaits.named(evaluators.stalledOutsideViews(HELD_UP_MILLIS))));
     }
-    if (state.alerts().isFull()) {
-      warnings.add("New alerts wait until the nodes have written older ones to their disks.");
+    if (lacksDiskForAlerts()) {
+      warnings.add(
+          "New alerts wait, because the disks of the controller's members have no room for them: free some space, or remove the watches that raise so many with --abandon-alerts and order a cut.");
+    } else if (state.alerts().isFull()) {
+      warnings.add("New alerts wait until the nodes have written older ones to their disks. If that lasts, free some space or raise disk-limit.");
     }
     if (state.firstUndelivered() < state.alerts().newest() - AlertLog.MAX_KEPT_ALERTS / 2) {
       warnings.add(

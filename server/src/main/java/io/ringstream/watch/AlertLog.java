@@ -135,6 +135,14 @@ public record AlertLog(
     return bytesOf(blocks) > MAX_BYTES;
   }
 
+  /**
+   * The free space that a member of the controller needs before more alerts are raised: for the next
+   * snapshot beside the last, and for the entries that come until its disk is measured again.
+   */
+  public long diskBytesToGrow() {
+    return 3 * bytesOf(blocks);
+  }
+
   /** The number at which the log is to begin, if some webhook is owed alerts from that one on. */
   public long oldestToKeep(long firstUndelivered) {
     long end = newest() + 1 - tail.size();

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A record in the controller's log that changes the {@link WatchState}. */
 public sealed interface WatchLogRecord {
+  default boolean raisesAlerts() {
+    return this instanceof Matched
+        || this instanceof Sighted
+        || (this instanceof GroupsSeen seen && !seen.news().isEmpty());
+  }
+
   /**
    * One part of a watch's encoded {@link WatchLists}, which may be larger than a log entry. Part 0
    * discards the parts of an upload that an earlier leader did not finish.

@@ -41,6 +41,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   final CommitBatcher rounds = new CommitBatcher(log, machine, loop, 0, this);
   final HeadReportTracker rings = new HeadReportTracker(loop::nowMillis);
   long doubtfulMillis;
+  long freeDiskBytes = Long.MAX_VALUE;
   long calendarAheadMillis;
   final Set<Long> lostGenerations = new HashSet<>();
   final WatchCoordinator watches =
@@ -52,6 +53,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           () -> doubtfulMillis,
           new WatchEnvironment(this, this, null, null, new Random(1), new Renamings(), null, loop),
           Long.MAX_VALUE,
+          () -> freeDiskBytes,
           new WatchSwitchGuard.RingHealth(rings, this::isLost));
 
   @BeforeEach

@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import java.util.Map;
+import io.ringstream.watch.WatchLogRecord;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +112,29 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
     String url = "https://hooks.example/" + path;
     await(watches.put(new PutWatch("siem", lists, url, authorization, null, null, owner, ADMIN)));
     return rounds.state().watches().watches().get("siem").webhook().authorization();
+  }
+
+  @Test
+  void alertsWaitForRoomOnTheDisksAndOtherRecordsDoNot() {
+    freeDiskBytes = 0;
+    await(put(2_000, ANALYST));
+    assertThat(await(raise(0, 1_000))).as("while the alerts take no room").isCompleted();
+
+    CompletableFuture<?> more = await(raise(1_000, 2_000));
+
+    assertThat(more).isNotDone();
+    assertThat(watches.warnings()).anyMatch(it -> it.startsWith("New alerts wait, because"));
+    assertThat(await(watches.commit(List.of(new WatchLogRecord.Delivered(Map.of()))))).isCompleted();
+    freeDiskBytes = 1 << 20;
+    assertThat(await(more)).isCompleted();
+    assertThat(rounds.state().watches().alerts().newest()).isEqualTo(2_000);
+  }
+
+  private CompletableFuture<?> raise(int from, int to) {
+    long revision = rounds.state().watches().watches().get("feed").revision();
+    int[] names = IntStream.range(from, to).toArray();
+    return watches.commit(
+        List.of(new WatchLogRecord.Matched("feed", revision, names, new int[names.length], 1, 0, 0)));
   }
 
   private CompletableFuture<?> put(int names, Author author) {

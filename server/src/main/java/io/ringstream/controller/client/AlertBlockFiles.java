@@ -1,5 +1,6 @@
 package io.ringstream.controller.client;
 
+import io.ringstream.platform.disk.DiskLedger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -63,6 +64,7 @@ public final class AlertBlockFiles {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final Path folder;
+  private final DiskLedger ledger;
   private final NavigableSet<Long> saved = new TreeSet<>();
 
   /** Blocks whose files failed a read, which may pass. The next to be tried again comes first. */
@@ -75,7 +77,8 @@ public final class AlertBlockFiles {
   record Contents(AlertLog.Block block) {}
 
   public AlertBlockFiles(
-      LoopRpc maintenance, MetadataCache metadataCache, ControllerClient controller, Path data) {
+      LoopRpc maintenance, MetadataCache metadataCache, ControllerClient controller, Path data, DiskLedger ledger) {
+    this.ledger = ledger;
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
     this.controller = controller;
@@ -149,8 +152,10 @@ public final class AlertBlockFiles {
 
   private void save(List<AlertLog.Block> blocks) {
     for (AlertLog.Block block : blocks) {
-      DurableFiles.createDirectories(folder);
-      ChecksummedFile.write(file(block.hash()), MAGIC, CborCodec.encode(new Contents(block)));
+      if (!write(block)) {
+        rest();
+        return;
+      }
       saved.add(block.hash());
       unreadable.remove(block.hash());
     }
@@ -158,6 +163,18 @@ public final class AlertBlockFiles {
       rest();
     } else {
       pull();
+    }
+  }
+
+  /** Returns false if the disk has no room. The controller keeps the block until most members do. */
+  private boolean write(AlertLog.Block block) {
+    byte[] bytes = CborCodec.encode(new Contents(block));
+    try (var room = ledger.tryReserve(DiskLedger.Priority.BACKGROUND, bytes.length).orElse(null)) {
+      if (room != null) {
+        DurableFiles.createDirectories(folder);
+        ChecksummedFile.write(file(block.hash()), MAGIC, bytes);
+      }
+      return room != null;
     }
   }
 

@@ -1,5 +1,9 @@
 package io.ringstream.controller.client;
 
+import java.util.List;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.controller.protocol.AlertBlockMessages.AlertBlocks;
+import io.ringstream.controller.protocol.AlertBlockMessages.PullAlertBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.controller.protocol.AlertBlockMessages.ReadAlertBlock;
@@ -32,10 +36,7 @@ class AlertBlockFilesTest {
     Path file =
         data.resolve(AlertBlockFiles.FOLDER).resolve(HexFormat.of().toHexDigits(block.hash()));
     Files.createDirectories(file);
-    var endpoint = new LoopRpc(peers, loop);
-    MetadataCache cache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
-    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
-    new AlertBlockFiles(endpoint, cache, new ControllerClient(config, endpoint, cache), data);
+    start(data, DiskLedger.unlimited());
     assertThat(read()).isCompletedExceptionally();
 
     Files.delete(file);
@@ -44,6 +45,36 @@ class AlertBlockFilesTest {
     loop.runFor(10_000);
 
     assertThat(read().resultNow().hash()).isEqualTo(block.hash());
+  }
+
+  @Test
+  void aBlockIsWrittenOnlyOnceTheDiskHasRoom(@TempDir Path data) {
+    DiskLedger ledger = DiskLedger.unlimited();
+    ledger.measure(() -> new DiskLedger.Limits(400, 1_000, 0));
+    start(data, ledger);
+
+    offerBlock();
+    assertThat(read()).isCompletedExceptionally();
+
+    ledger.measure(() -> new DiskLedger.Limits(2_000, 1_000, 0));
+    offerBlock();
+    assertThat(read().resultNow().hash()).isEqualTo(block.hash());
+  }
+
+  private void start(Path data, DiskLedger ledger) {
+    var endpoint = new LoopRpc(peers, loop);
+    MetadataCache cache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
+    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+    new AlertBlockFiles(endpoint, cache, new ControllerClient(config, endpoint, cache), data, ledger);
+  }
+
+  private void offerBlock() {
+    while (peers.waiting(PullAlertBlocks.class).isEmpty()) {
+      assertThat(loop.nowMillis()).isLessThan(60_000);
+      loop.runFor(100);
+    }
+    peers.reply(PullAlertBlocks.class, _ -> true, new AlertBlocks(new long[] {block.hash()}, List.of(block)));
+    loop.runFor(1);
   }
 
   private CompletableFuture<AlertLog.Block> read() {
