@@ -120,7 +120,9 @@ final class ActiveController implements CommitBatcher.Listener {
             () -> timeGuard.doubtfulMillis(rounds.state()),
             watchEnvironment,
             config.budget().watchBytes(),
-            () -> liveness.unusedBytesOfMost(rounds.state().metadata().placements().control().holders()),
+            () ->
+                liveness.unusedBytesOfMost(
+                    rounds.state().metadata().placements().control().holders()),
             new WatchSwitchGuard.RingHealth(ringProgress, reconcilers.rebuilder::isLost));
     noteArchived(rounds.state());
   }

@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReportOverQuota;
@@ -23,10 +21,12 @@ import io.ringstream.service.FencingToken;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +125,11 @@ final class ShardReports {
           room.greatestCredit(shard),
           token,
           state.metadata().placements().routing().version(),
-          Stream.concat(refused.given(room).stream(), liveness.tokenShares().spent(room.lastRoom(shard), state.metadata()).stream()).distinct().toList());
+          Stream.concat(
+                  refused.given(room).stream(),
+                  liveness.tokenShares().spent(room.lastRoom(shard), state.metadata()).stream())
+              .distinct()
+              .toList());
     };
   }
 

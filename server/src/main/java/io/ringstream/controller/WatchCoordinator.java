@@ -178,7 +178,8 @@ final class WatchCoordinator implements WatchLog {
     WatchState state = rounds.state().watches();
     boolean mustWait =
         state.alerts().isFull()
-            || (lacksDiskForAlerts() && changes.apply(state).stream().anyMatch(WatchLogRecord::raisesAlerts));
+            || (lacksDiskForAlerts()
+                && changes.apply(state).stream().anyMatch(WatchLogRecord::raisesAlerts));
     if (mustWait && !hasEnded()) {
       return loop.pause(FULL_LOG_PAUSE_MILLIS).thenCompose(_ -> commit(changes));
     }
@@ -262,7 +263,8 @@ final class WatchCoordinator implements WatchLog {
       warnings.add(
           "New alerts wait, because the disks of the controller's members have no room for them: free some space, or remove the watches that raise so many with --abandon-alerts and order a cut.");
     } else if (state.alerts().isFull()) {
-      warnings.add("New alerts wait until the nodes have written older ones to their disks. If that lasts, free some space or raise disk-limit.");
+      warnings.add(
+          "New alerts wait until the nodes have written older ones to their disks. If that lasts, free some space or raise disk-limit.");
     }
     if (state.firstUndelivered() < state.alerts().newest() - AlertLog.MAX_KEPT_ALERTS / 2) {
       warnings.add(

@@ -331,7 +331,11 @@ public final class Node implements ClusterApi {
         controller,
         config.scrubEvery());
     new AlertBlockFiles(
-        new LoopRpc(world.peers(), loops.maintenance()), metadataCache, controller, config.data(), world.ledger());
+        new LoopRpc(world.peers(), loops.maintenance()),
+        metadataCache,
+        controller,
+        config.data(),
+        world.ledger());
     this.plannedStop = new PlannedStop(main, metadataCache, controller, this::nodeReport);
     this.restores =
         new RestoreService(

@@ -136,8 +136,8 @@ public record AlertLog(
   }
 
   /**
-   * The free space that a member of the controller needs before more alerts are raised: for the next
-   * snapshot beside the last, and for the entries that come until its disk is measured again.
+   * The free space that a member of the controller needs before more alerts are raised: for the
+   * next snapshot beside the last, and for the entries that come until its disk is measured again.
    */
   public long diskBytesToGrow() {
     return 3 * bytesOf(blocks);

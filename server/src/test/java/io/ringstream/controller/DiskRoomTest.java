@@ -1,13 +1,12 @@
 package io.ringstream.controller;
 
-import io.ringstream.api.Token;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ringstream.api.Policy;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
+import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.DiskDemand;
@@ -28,6 +27,7 @@ import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.watch.WatchState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

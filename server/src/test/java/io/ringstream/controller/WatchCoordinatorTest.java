@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import java.util.Map;
-import io.ringstream.watch.WatchLogRecord;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +14,9 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchLogRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,7 +124,8 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
 
     assertThat(more).isNotDone();
     assertThat(watches.warnings()).anyMatch(it -> it.startsWith("New alerts wait, because"));
-    assertThat(await(watches.commit(List.of(new WatchLogRecord.Delivered(Map.of()))))).isCompleted();
+    assertThat(await(watches.commit(List.of(new WatchLogRecord.Delivered(Map.of())))))
+        .isCompleted();
     freeDiskBytes = 1 << 20;
     assertThat(await(more)).isCompleted();
     assertThat(rounds.state().watches().alerts().newest()).isEqualTo(2_000);
@@ -134,7 +135,8 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
     long revision = rounds.state().watches().watches().get("feed").revision();
     int[] names = IntStream.range(from, to).toArray();
     return watches.commit(
-        List.of(new WatchLogRecord.Matched("feed", revision, names, new int[names.length], 1, 0, 0)));
+        List.of(
+            new WatchLogRecord.Matched("feed", revision, names, new int[names.length], 1, 0, 0)));
   }
 
   private CompletableFuture<?> put(int names, Author author) {

@@ -1,6 +1,5 @@
 package io.ringstream.controller.client;
 
-import io.ringstream.platform.disk.DiskLedger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -14,6 +13,7 @@ import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.os.PageCache;
@@ -77,7 +77,11 @@ public final class AlertBlockFiles {
   record Contents(AlertLog.Block block) {}
 
   public AlertBlockFiles(
-      LoopRpc maintenance, MetadataCache metadataCache, ControllerClient controller, Path data, DiskLedger ledger) {
+      LoopRpc maintenance,
+      MetadataCache metadataCache,
+      ControllerClient controller,
+      Path data,
+      DiskLedger ledger) {
     this.ledger = ledger;
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
@@ -166,7 +170,9 @@ public final class AlertBlockFiles {
     }
   }
 
-  /** Returns false if the disk has no room. The controller keeps the block until most members do. */
+  /**
+   * Returns false if the disk has no room. The controller keeps the block until most members do.
+   */
   private boolean write(AlertLog.Block block) {
     byte[] bytes = CborCodec.encode(new Contents(block));
     try (var room = ledger.tryReserve(DiskLedger.Priority.BACKGROUND, bytes.length).orElse(null)) {

@@ -212,7 +212,8 @@ public final class ControllerMessages {
    * @param behind the replicas that the leader has not waited for; null if there are none
    * @param incomplete those that have yet to fetch the links before a snapshot; null likewise
    * @param terms the shard's latest, while a replica that is behind may have a deposed leader's log
-   * @param taken by token, the batches that it has taken since its last report; null if there are none
+   * @param taken by token, the batches that it has taken since its last report; null if there are
+   *     none
    */
   public record ReportShardProgress(
       int node,

@@ -215,7 +215,8 @@ public final class NodeLiveness {
   /** The free space that a majority of those nodes have. One that has not reported has any. */
   public long unusedBytesOfMost(List<Integer> nodes) {
     return nodes.stream()
-        .mapToLong(node -> nodeReport(node).map(it -> it.disk().unusedBytes()).orElse(Long.MAX_VALUE))
+        .mapToLong(
+            node -> nodeReport(node).map(it -> it.disk().unusedBytes()).orElse(Long.MAX_VALUE))
         .sorted()
         .skip((nodes.size() - 1) / 2)
         .findFirst()

@@ -70,7 +70,8 @@ public final class TokenShares {
     double scale = Math.min(1, (room.bytes() - room.leftBytes()) / Math.max(1, estimated));
     double share = Math.max(room.leftBytes(), NEGLIGIBLE * room.bytes());
     return sensors.stream()
-        .filter(name -> scale * room.mostBytesOf(taken.getOrDefault(name, DiskCredit.NONE)) >= share)
+        .filter(
+            name -> scale * room.mostBytesOf(taken.getOrDefault(name, DiskCredit.NONE)) >= share)
         .toList();
   }
 }

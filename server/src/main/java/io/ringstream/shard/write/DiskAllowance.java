@@ -1,10 +1,10 @@
 package io.ringstream.shard.write;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.DiskDemand;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Counts a leader's batches against its {@link DiskCredit}, from when they are taken for the log
@@ -82,7 +82,9 @@ final class DiskAllowance {
   void noteTaken(PendingBatch batch) {
     taken = taken.plus(batch.bytes(), batch.chargedLinks());
     takenByToken.merge(
-        batch.sender().token(), new DiskCredit(batch.bytes(), batch.chargedLinks()), DiskCredit::plus);
+        batch.sender().token(),
+        new DiskCredit(batch.bytes(), batch.chargedLinks()),
+        DiskCredit::plus);
   }
 
   /** What has been taken from each token since the last call. */

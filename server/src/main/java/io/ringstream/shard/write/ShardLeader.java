@@ -1,6 +1,5 @@
 package io.ringstream.shard.write;
 
-import io.ringstream.controller.protocol.DiskCredit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
+import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.LaggingReplicas;
 import io.ringstream.metadata.ShardGap;
@@ -528,7 +528,7 @@ public final class ShardLeader {
             reportedBehind.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH
                 ? null
                 : latestTerms(),
- taken.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH ? null : taken);
+            taken.isEmpty() || controller.featureLevel() < FeatureLevels.FOURTH ? null : taken);
     loop.when(
         controller.report(report, REPORT_TIMEOUT_MILLIS),
         covered -> {

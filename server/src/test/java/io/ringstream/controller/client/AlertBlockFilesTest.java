@@ -1,17 +1,16 @@
 package io.ringstream.controller.client;
 
-import java.util.List;
-import io.ringstream.platform.disk.DiskLedger;
-import io.ringstream.controller.protocol.AlertBlockMessages.AlertBlocks;
-import io.ringstream.controller.protocol.AlertBlockMessages.PullAlertBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.controller.protocol.AlertBlockMessages.AlertBlocks;
+import io.ringstream.controller.protocol.AlertBlockMessages.PullAlertBlocks;
 import io.ringstream.controller.protocol.AlertBlockMessages.ReadAlertBlock;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +65,8 @@ class AlertBlockFilesTest {
     var endpoint = new LoopRpc(peers, loop);
     MetadataCache cache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
     var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
-    new AlertBlockFiles(endpoint, cache, new ControllerClient(config, endpoint, cache), data, ledger);
+    new AlertBlockFiles(
+        endpoint, cache, new ControllerClient(config, endpoint, cache), data, ledger);
   }
 
   private void offerBlock() {
@@ -73,7 +74,10 @@ class AlertBlockFilesTest {
       assertThat(loop.nowMillis()).isLessThan(60_000);
       loop.runFor(100);
     }
-    peers.reply(PullAlertBlocks.class, _ -> true, new AlertBlocks(new long[] {block.hash()}, List.of(block)));
+    peers.reply(
+        PullAlertBlocks.class,
+        _ -> true,
+        new AlertBlocks(new long[] {block.hash()}, List.of(block)));
     loop.runFor(1);
   }
 

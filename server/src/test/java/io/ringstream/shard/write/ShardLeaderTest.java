@@ -347,7 +347,15 @@ class ShardLeaderTest {
 
     respond(
         new ShardProgressResponse(
-            0, List.of(), AMPLE_CREDIT, false, room, greatestRoom, fence, routingVersion, List.of("flood")));
+            0,
+            List.of(),
+            AMPLE_CREDIT,
+            false,
+            room,
+            greatestRoom,
+            fence,
+            routingVersion,
+            List.of("flood")));
     commit();
 
     assertRefused(flood, Code.DISK_FULL);
