@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,10 @@ final class ReplicaHoles {
   private final ShardStateMachine machine;
   private final LinkStore store;
   private @Nullable PositionRange unsuppliedOnce;
-  private volatile @Nullable PositionRange unsupplied;
+  private volatile @Nullable Unsupplied unsupplied;
+
+  /** The links of that gap before {@code end} are nowhere on this disk either. */
+  private record Unsupplied(PositionRange gap, long end) {}
 
   enum Step {
     /** There is nothing to do for now. */
@@ -46,19 +50,27 @@ final class ReplicaHoles {
     this.store = machine.store();
   }
 
-  /** The last source has failed. Between two such calls for one gap, all sources were asked. */
-  void noteUnsupplied(PositionRange gap) {
+  /**
+   * The last source has failed. Between two such calls for one gap, all sources were asked.
+   *
+   * @param ownLinksBegin where this disk has links of a gap again, or else the gap's end
+   */
+  void noteUnsupplied(PositionRange gap, ToLongFunction<PositionRange> ownLinksBegin) {
     if (isFirstGap(gap)) {
-      unsupplied = gap.equals(unsuppliedOnce) ? gap : null;
+      if (!gap.equals(unsuppliedOnce)) {
+        unsupplied = null;
+      } else if (unsupplied == null) {
+        unsupplied = new Unsupplied(gap, ownLinksBegin.applyAsLong(gap));
+      }
       unsuppliedOnce = gap;
     }
   }
 
   /** Any thread may call. */
   NodeReport.@Nullable MissingLinks stuckOn() {
-    PositionRange gap = unsupplied;
-    return gap != null && isFirstGap(gap) && machine.clearedHoles() == holes().size()
-        ? new NodeReport.MissingLinks(gap.from(), gap.to())
+    Unsupplied links = unsupplied;
+    return links != null && isFirstGap(links.gap()) && machine.clearedHoles() == holes().size()
+        ? new NodeReport.MissingLinks(links.gap().from(), links.end())
         : null;
   }
 

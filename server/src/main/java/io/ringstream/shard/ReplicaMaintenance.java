@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +175,7 @@ final class ReplicaMaintenance {
             .filter(gap -> !readOwnCopy(gap).isEmpty())
             .findFirst();
     if (others.isEmpty() && restorable.isEmpty() && !gaps.isEmpty()) {
-      holes.noteUnsupplied(gaps.getFirst());
+      holes.noteUnsupplied(gaps.getFirst(), this::ownLinksBegin);
     }
     if (restorable.isPresent()
         && (others.isEmpty() ? room.tryTake(Priority.PURGE, RANGE_BYTES) : takeRoomForRange())) {
@@ -327,12 +328,22 @@ final class ReplicaMaintenance {
     if (chunks.isEmpty()) {
       // No source may ever have these links, and the purge and the scrub must not wait for them.
       nextFetchMillis = maintenance.loop().nowMillis() + IDLE_MILLIS;
-      holes.noteUnsupplied(gap);
+      holes.noteUnsupplied(gap, this::ownLinksBegin);
       lender++;
       step();
     } else {
       fill(gap, new RangeResponse(chunks, metadataCache.metadata().version(), 0));
     }
+  }
+
+  /** A gap is mended from its start, so sound links may lie behind the first that are lost. */
+  private long ownLinksBegin(PositionRange gap) {
+    return LongStream.concat(store.damagedBlockStarts(), setAside.starts())
+        .filter(position -> position > gap.from() && position < gap.to())
+        .sorted()
+        .filter(position -> !readOwnCopy(new PositionRange(position, gap.to())).isEmpty())
+        .findFirst()
+        .orElse(gap.to());
   }
 
   private List<StoredChunk> readOwnCopy(PositionRange gap) {

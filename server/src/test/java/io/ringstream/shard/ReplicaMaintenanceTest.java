@@ -1,10 +1,12 @@
 package io.ringstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -34,6 +36,7 @@ import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import io.ringstream.shard.store.Stores;
@@ -52,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that has lost its log, and so has set aside links that the ring once took from it. */
@@ -236,8 +240,26 @@ class ReplicaMaintenanceTest {
     purgeAfter(Job.Kind.CUT, machine.store().end());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4_000})
+  void theSoundLinksBehindADamagedChunkAreNotCalledLost(int linksEach) throws IOException {
+    saveDamagedSegment(linksEach);
+    assertThatThrownBy(() -> machine.store().read(new PositionRange(0, 1), 1))
+        .isInstanceOf(MissingLinksException.class);
+
+    ReplicaMaintenance care =
+        maintain(TestMetadata.metadataCache(folder, TestMetadata.founding(1)));
+
+    assertThat(machine.store().gaps()).containsExactly(new PositionRange(0, 3L * linksEach));
+    assertThat(care.stuckOn()).isEqualTo(new NodeReport.MissingLinks(0, linksEach));
+  }
+
   private Path saveDamagedSegment() throws IOException {
-    Stores.save(machine.store(), 3, 1);
+    return saveDamagedSegment(1);
+  }
+
+  private Path saveDamagedSegment(int linksEach) throws IOException {
+    Stores.save(machine.store(), 3, linksEach);
     machine.store().closeSegment();
     Path segment = Stores.segmentFiles(folder.resolve("links")).getFirst();
     byte[] bytes = Files.readAllBytes(segment);
@@ -297,21 +319,23 @@ class ReplicaMaintenanceTest {
     maintain(TestMetadata.metadataCache(folder, metadata));
   }
 
-  private void maintain(MetadataCache metadataCache) {
+  private ReplicaMaintenance maintain(MetadataCache metadataCache) {
     var maintenance = new LoopRpc(peers, loop);
 
-    new ReplicaMaintenance(
-        0,
-        folder,
-        maintenance,
-        metadataCache,
-        replicaHandle,
-        replicaHandle.taken().orElseThrow(),
-        Duration.ofDays(1),
-        Indexer.Settings.of(1, 100_000),
-        ledger,
-        new LocalMigrations(maintenance, metadataCache));
+    var care =
+        new ReplicaMaintenance(
+            0,
+            folder,
+            maintenance,
+            metadataCache,
+            replicaHandle,
+            replicaHandle.taken().orElseThrow(),
+            Duration.ofDays(1),
+            Indexer.Settings.of(1, 100_000),
+            ledger,
+            new LocalMigrations(maintenance, metadataCache));
     loop.runFor(1_000);
+    return care;
   }
 
   private <R> ReplicatedLog<R> open(

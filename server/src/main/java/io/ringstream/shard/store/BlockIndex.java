@@ -1,5 +1,6 @@
 package io.ringstream.shard.store;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -39,6 +40,16 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
         frameBytes + bytes);
   }
 
+  /** Returns the index with a new block of that number, which is the end of the one before it. */
+  BlockIndex inserting(int block, long position, long offset) {
+    return new BlockIndex(
+        inserted(positions, block, position),
+        inserted(offsets, block, offset),
+        blocks + 1,
+        to,
+        frameBytes);
+  }
+
   /**
    * Whether the index starts at {@code from} and only ascends. An index that was read from a file
    * must pass this check.
@@ -62,6 +73,11 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
   int bytesOf(int block) {
     long end = block + 1 < blocks ? offsets[block + 1] : frameBytes;
     return Math.toIntExact(end - offsets[block]);
+  }
+
+  private long[] inserted(long[] column, int at, long value) {
+    return Longs.concat(
+        Arrays.copyOf(column, at), new long[] {value}, Arrays.copyOfRange(column, at, blocks));
   }
 
   private long[] extended(long[] column, long value) {

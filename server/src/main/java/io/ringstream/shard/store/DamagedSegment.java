@@ -3,10 +3,12 @@ package io.ringstream.shard.store;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /**
  * Reads what is still sound in a damaged segment, so that replicas which are damaged in different
@@ -40,8 +42,8 @@ record DamagedSegment(Path path, SegmentName name, long limit) {
     var page = new ReadResultBuilder(span, maxLinks);
     try (SegmentFile file = SegmentFile.open(path);
         SegmentFile side = hasSide(file) ? SegmentFile.open(sidePath()) : null) {
-      BlockIndex index = indexOf(file);
-      BlockIndex sideIndex = side == null ? index : indexOf(side);
+      BlockIndex index = indexFor(file, span.from());
+      BlockIndex sideIndex = side == null ? index : indexFor(side, span.from());
       long end = Math.min(span.to(), Math.min(index.to(), sideIndex.to()));
       if (span.from() < end) {
         page = new ReadResultBuilder(new PositionRange(span.from(), end), maxLinks);
@@ -54,6 +56,22 @@ record DamagedSegment(Path path, SegmentName name, long limit) {
       // The chunks before the damage are sound.
     }
     return page.chunks().stream().map(chunk -> chunk.within(span)).toList();
+  }
+
+  /**
+   * Where its blocks begin, and sound frames after damaged ones. A {@link #read} from one of these
+   * may pass the damage before it.
+   */
+  LongStream blockStarts() {
+    try (SegmentFile file = SegmentFile.open(path)) {
+      BlockIndex index = indexOf(file);
+      for (int block = index.blocks() - 1; block >= 0; block--) {
+        index = file.splitBehindDamage(index, block);
+      }
+      return Arrays.stream(index.positions(), 0, index.blocks());
+    } catch (CorruptFileException _) {
+      return LongStream.empty();
+    }
   }
 
   /** Whether {@link #read} could ever give links at or after that position. */
@@ -81,6 +99,11 @@ record DamagedSegment(Path path, SegmentName name, long limit) {
     } catch (CorruptFileException _) {
       return Files.exists(sidePath());
     }
+  }
+
+  private BlockIndex indexFor(SegmentFile file, long position) {
+    BlockIndex index = indexOf(file);
+    return position < index.to() ? file.splitBehindDamage(index, index.blockOf(position)) : index;
   }
 
   private BlockIndex indexOf(SegmentFile file) {

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -285,6 +286,11 @@ public final class LinkStore implements AutoCloseable {
   /** Consecutive sound chunks of a damaged segment, from the start of a gap on, or none. */
   public List<StoredChunk> readDamaged(PositionRange gap) {
     return directory.readDamaged(gap, SetAsideLinks.MAX_LINKS);
+  }
+
+  /** The positions from which {@link #readDamaged} may give links again after some damage. */
+  public LongStream damagedBlockStarts() {
+    return directory.damagedBlockStarts();
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,6 +188,10 @@ final class SegmentDirectory {
         .filter(chunks -> !chunks.isEmpty())
         .findFirst()
         .orElse(List.of());
+  }
+
+  LongStream damagedBlockStarts() {
+    return damagedSegments().stream().flatMapToLong(DamagedSegment::blockStarts);
   }
 
   boolean damagedMayHold(PositionRange span) {

@@ -282,6 +282,34 @@ public final class SegmentFile implements AutoCloseable {
     }
   }
 
+  /**
+   * The index, with a further block wherever a sound frame follows a damaged one in that block. A
+   * damaged frame's length is believed only if the lengths lead exactly to the block's end.
+   */
+  BlockIndex splitBehindDamage(BlockIndex index, int block) {
+    BlockIndex split = index;
+    long offset = index.offsets()[block];
+    long end = offset + index.bytesOf(block);
+    try {
+      for (boolean followsDamage = false; offset < end; ) {
+        int length = frameLength(read(offset, Integer.BYTES), MAX_FRAME_BYTES);
+        try {
+          long from = spanOf(frameAt(offset)).from();
+          if (followsDamage) {
+            split = split.inserting(block + 1 + split.blocks() - index.blocks(), from, offset);
+          }
+          followsDamage = false;
+        } catch (CorruptFileException _) {
+          followsDamage = true;
+        }
+        offset += length;
+      }
+    } catch (CorruptFileException _) {
+      return index;
+    }
+    return offset == end && split.ascendsFrom(index.positions()[0]) ? split : index;
+  }
+
   private ByteBuffer frameAt(long offset) throws CorruptFileException {
     return takeFrame(read(offset, frameLength(read(offset, Integer.BYTES), MAX_FRAME_BYTES)));
   }

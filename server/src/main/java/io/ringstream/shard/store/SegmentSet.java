@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +155,13 @@ final class SegmentSet {
 
   List<StoredChunk> readDamaged(PositionRange span, int maxLinks) {
     return directory.readDamaged(span, maxLinks);
+  }
+
+  /** Where its segments begin, and the blocks of its damaged files. */
+  LongStream starts() {
+    return LongStream.concat(
+        segments().stream().mapToLong(segment -> segment.span().from()),
+        directory.damagedBlockStarts());
   }
 
   /** Whether a segment, or a damaged file, may have links in that span. */

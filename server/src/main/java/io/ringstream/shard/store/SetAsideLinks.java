@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +60,12 @@ public final class SetAsideLinks {
       }
     }
     return List.of();
+  }
+
+  /** The positions from which {@link #read} may give links again after some that it lacks. */
+  public LongStream starts() {
+    return stores().stream()
+        .flatMapToLong(store -> opened.computeIfAbsent(store, SetAsideLinks::open).starts());
   }
 
   /** Whether any store has links in that gap, even if nothing vouches for them. */
