@@ -120,7 +120,8 @@ class ChangesIT {
     assertThat(steps.getLast().groups()).singleElement().matches(it -> it.was().size() == 2);
     assertThat(run("changes --view odd")).contains("GAP").doesNotContain("b -> c");
 
-    assertThat(page(1L << 40)).isEqualTo(new Changes(1L << 40, List.of()));
+    assertThat(page(third)).isEqualTo(new Changes(third, List.of()));
+    assertThat(ask("after", 1L << 40).status()).isEqualTo(422);
     assertThat(ask("view", "none").status()).isEqualTo(404);
     for (Reply bad :
         List.of(
