@@ -218,6 +218,8 @@ final class Operators {
                 job ->
                     assertThat(job.state()).as("the state of %s", job).isEqualTo(Job.State.FAILED),
                 _ -> {});
+          } else if (refusal.detail().contains("heeds an abandoned tagging")) {
+            assertThat(withdrawn).as("%s is refused: %s", id, refusal).anyMatch(oracle::isTagging);
           } else if (!refusal.detail().contains("has already been delayed once")) {
             assertThat(refusal.code().isTemporary())
                 .as("%s may be ordered: %s", id, refusal)

@@ -71,6 +71,10 @@ final class Oracle {
     taggingsById.put(tagging.id(), new Effect(tagging, criterion));
   }
 
+  boolean isTagging(String id) {
+    return taggingsById.containsKey(id);
+  }
+
   void tookEffect(Job job, Criterion criterion) {
     saw(job.watermark());
     effectsByScope.put(job.scope(), new Effect(job, criterion));
