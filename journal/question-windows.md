@@ -2,7 +2,7 @@
 
 - **Decision:** A node sends a head only as many questions as its window allows, and the rest wait on that node. In a large cluster, rows always gather the small ones.
 - **Stands:** yes.
-- **Evidence:** Before and after in the simulation.
+- **Evidence:** Before and after in the simulation, and with 32 nodes on 13 cores: three runs after, and one before. Not on many machines.
 - **Repeat it:** `PileOfQuestionsTest`, `QuestionWindowTest` and `ManyQuestionsTest`.
 
 ## The problem
@@ -39,7 +39,7 @@ Only the first was measured. The others were rejected on paper.
 
 ## The results
 
-In `PileOfQuestionsTest`, 32 simulated nodes pay 0.225 ms for each end of a message, and 0.1 ms for each kilobyte. A program asks 22,000 questions within a second, beside 20 analysts.
+With the [first rules](#a-wrong-guess), in `PileOfQuestionsTest`, 32 simulated nodes pay 0.225 ms for each end of a message, and 0.1 ms for each kilobyte. A program asks 22,000 questions within a second, beside 20 analysts.
 
 | | Before | After |
 |---|---|---|
@@ -47,6 +47,33 @@ In `PileOfQuestionsTest`, 32 simulated nodes pay 0.225 ms for each end of a mess
 | The analysts' longest gap | 16 s, the whole run | 0.4 s |
 | The head is killed: the pile is answered after | The same | 5.6 s |
 | The analysts' longest gap | The same | 0.6 s |
+
+With real processes, 32 nodes on 13 cores got a scan of six million links and a pile of 22,000 questions. The 20 analysts had the program's token and address, so no turns helped them.
+
+| | 0.4.0, one run | Now |
+|---|---|---|
+| The head is killed too: the pile is gone after | About 60 s | 10 to 20 s, in twelve piles of four runs |
+| The analysts' longest gap, in the first pile, on cold nodes | 60 s | About 5 to 15 s, from counts of 5 s each |
+| The same in the third pile | Not reached | 1, 3, 1 and 2 s |
+| No fault, but reserved nodes of a quarter core: the pile is gone after | Not within 50 s | 15 to 20 s, in three runs |
+| The analysts' longest gap | 48 s | 4, 2 and 0 s |
+
+No role moved without a fault, but neither did one in that run of 0.4.0. In the long gaps the scan filled all cores, and the program got few answers too.
+
+One run had clients that each ask again at once, and analysts with a token of their own. No role moved.
+
+| Clients | Their answers a second | The analysts' median wait |
+|---|--:|--:|
+| 200 | 1,700 | 104 ms |
+| 1,800 | 9,700 | 150 ms |
+| 18,000 | 17,700 | 745 ms |
+
+The feed of changes has no such window, only 16 permits on each node. It gave 142 pages a second to 30 readers, and 144 to 5,000. With 18,000 readers, right after the run above, it seems to have given none. Analysts were still answered.
+
+## A wrong guess
+
+At first a window grew only by half in a round trip, any answer was late 500 ms after its links, and a question that expired in the ring reset the window. The simulation, whose rounds are short, was content.
+But beside a real scan a round trip takes seconds, so the window hardly left its least size, and analysts waited for 20 s. That run shared its machine with a second cluster, so the gain of the present rules by themselves is not known.
 
 ## The cost
 

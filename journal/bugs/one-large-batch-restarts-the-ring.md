@@ -6,6 +6,7 @@
   The head took that for the loss of a node, and each repeat or replay planned the same round.
 - **Fix:** on the grid, a round takes at most 196,608 links of one shard, which is what its replicas were sized for. A row is asked in parts of at most 131,072 links, and a round uses hubs only if none would carry more than 65,536.
   Should a round of over a sixteenth of the full size fail all the same, it is repeated at half its size, also in a view. Later rounds double again.
+- **Checked:** with real processes, four runs of three such batches each began no ring epoch.
 - **Cost:** a backlog in few shards takes more rounds, and so does the time just after a loss under heavy load. Neither was measured.
 - **What is left:** the bounds count links, and not bytes. A message that is still too large costs its node a second out of the rounds.
 - **Test:** `WindowDispatcherTest` tries 300 uneven backlogs, and `RoundPlannerTest.aLargeRoundIsRepeatedAtHalfItsSizeAndLaterOnesGrowBack` the repeats.
