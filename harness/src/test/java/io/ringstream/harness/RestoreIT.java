@@ -2,6 +2,7 @@ package io.ringstream.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -146,6 +147,15 @@ class RestoreIT {
     backup();
 
     Command restored = restore();
+    order(fresh.client(), "/v1/cuts/early", Map.of("drop", "!('case' in tags)"));
+    assertThat(fresh.client().summary().links()).as("until the hold is confirmed").isEqualTo(3);
+    Holds holds = fresh.client().send(Request.get("/v1/holds")).as(Holds.class);
+    for (var hold : holds.holds().entrySet()) {
+      String keep = hold.getValue().keep();
+      assertThat(keep).contains("evil");
+      Script.run("hold", "set", hold.getKey(), "--where", keep, "--dir", fresh.dir())
+          .requireSuccess();
+    }
     order(fresh.client(), "/v1/cuts/rest", Map.of("drop", "!('case' in tags)"));
 
     assertThat(fresh.client().summary().links()).isEqualTo(2);
