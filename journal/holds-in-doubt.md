@@ -41,3 +41,7 @@ We had meant to delete its sample names. Mutes and views cannot keep more, and w
 ## What it cannot see
 
 A sensor that moves to a token, or to a stated site, that was in use before the hold was set. No setting changes then.
+
+A mistyped name is no change either, and such a hold still keeps nothing. Two fixes were weighed, and neither is built yet.
+Failing the cut, as for a tag, needs a way to declare a name that is still to come, or every hold on a future suspect stops aging.
+A doubt of every link, until the hold is set a second time, needs no new interface. But it needs a search of the stored links before the hold is answered, or before the next cut, and the simulation's oracle must learn it.

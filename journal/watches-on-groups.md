@@ -1,7 +1,7 @@
 # Watches on groups poll, keep marks, and never hold up a cut
 
 - **Decision:** The active controller polls. A watch on an entity's group compares one lookup with its last alert. A watch on a size lists the largest groups, and keeps one member of each that has alerted. A cut, mute or refresh waits 2.5 s at most for their last check.
-- **Stands:** yes.
+- **Stands:** yes, except that a cut or a mute now [waits while the ring keeps up](bugs/a-cut-passes-a-watch-on-groups-after-two-seconds.md).
 - **Evidence:** The options are reasoned. The delays are from one run on a busy machine, and the simulation checks the promises.
 - **Repeat it:** `experiments/groups-over-time/run.py DIR 3000000 load watch`, and `bin/simulate 9500001 9500060`.
 

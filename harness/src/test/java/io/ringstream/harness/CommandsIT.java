@@ -222,7 +222,7 @@ class CommandsIT {
     ok("echo h2 h3 1000 | ringstream send --format edges --sensor slip");
     assertThat(
             ok(
-                "ringstream hold set recent --where 'sensor == \"slip\" && time > now - duration(\"720h\")'"))
+                "ringstream hold set recent --where 'sensor == \"slip\" && now - duration(\"720h\") < time'"))
         .contains("recent");
     String cut = "ringstream cut --yes --where 'sensor == \"slip\"' --id ";
 

@@ -3,6 +3,7 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Handmade.line;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -18,12 +19,28 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command that protects, watches or finds nothing says so. */
 class SilentMissesIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   private static final String SHOWN = "domain:‹U+202E›gnp.example";
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the command warns of a mistyped name",
+      withExceptions = KnownBug.class)
+  void aCutDropsNothingWhileAHoldsNameMatchesNoLink() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster.client().save(line("host:10.1.2.3", "domain:bad.example"));
+    run(cluster, "hold", "set", "bare", "--where", "src == '10.1.2.3'").requireSuccess();
+
+    run(cluster, "cut", "--where", "true", "--yes");
+
+    long links = cluster.client().summary().links();
+    KnownBug.showsIn(() -> assertThat(links).isOne());
+  }
 
   @Test
   void aNameOrTagThatMatchesNothingIsNotTakenInSilence() {

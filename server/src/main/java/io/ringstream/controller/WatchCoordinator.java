@@ -25,6 +25,7 @@ import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.fair.TokenBuckets;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -286,7 +287,12 @@ final class WatchCoordinator implements WatchLog {
     return warnings;
   }
 
-  CompletableFuture<Watch.Saved> put(PutWatch request) {
+  CompletableFuture<Watch.Saved> put(PutWatch stated) {
+    StoredWatch replaced = rounds.state().watches().watches().get(stated.id());
+    PutWatch request =
+        rounds.state().metadata().featureLevel() < FeatureLevels.THIRD
+            ? stated
+            : stated.with(stated.lists().keepingAlertedOf(replaced));
     WatchChangeBarrier barrier = barrierFor(request.id(), request.lists());
     // No quota counts a request that changes nothing, so such requests could overtake every
     // removal.

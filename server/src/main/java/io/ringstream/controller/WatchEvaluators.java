@@ -171,17 +171,25 @@ final class WatchEvaluators implements WatchProgress {
         .reduce(links.stalledMillis(), Math::max);
   }
 
-  /** The ids of the watches outside views that have gone unchecked for that long. */
+  /**
+   * The ids of the watches on groups, and of the others outside views, that have gone unchecked for
+   * that long.
+   */
   List<String> stalledOutsideViews(long millis) {
     boolean linksStall = links.stalledMillis() >= millis;
     boolean forestStalls = of(Forest.MAIN_VIEW).stalledMillis() >= millis;
     return rounds.state().watches().watches().values().stream()
-        .filter(watch -> watch.lists().view() == null && !watch.lists().isOnGroups())
         .filter(
-            watch ->
-                watch.lists().readsLinks()
-                    ? linksStall
-                    : forestStalls || (linksStall && watch.seeksEntities()))
+            watch -> {
+              if (watch.lists().isOnGroups()) {
+                return !awaitsView(watch)
+                    && onGroupsOf(watch.lists().forest()).stalledMillis() >= millis;
+              }
+              return watch.lists().view() == null
+                  && (watch.lists().readsLinks()
+                      ? linksStall
+                      : forestStalls || (linksStall && watch.seeksEntities()));
+            })
         .map(StoredWatch::id)
         .toList();
   }

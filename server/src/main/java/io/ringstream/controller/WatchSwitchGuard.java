@@ -56,7 +56,9 @@ final class WatchSwitchGuard implements WatchGate {
   /** Once a job has waited this long for the watches, each user may start one more search. */
   static final long UNLIMITED_SEARCHES_MILLIS = 20_000;
 
-  /** A switch waits this long for the watches on groups, once it waits for nothing else. */
+  /**
+   * A refresh waits this long for the watches on groups, and so does a job for a ring that lags.
+   */
   static final long GROUPS_MILLIS = 2_500;
 
   private final CommitBatcher rounds;
@@ -336,7 +338,8 @@ final class WatchSwitchGuard implements WatchGate {
     for (String forest : unchecked.stream().map(it -> it.lists().forest()).distinct().toList()) {
       ForestGeneration serving = pendingState.metadata().forests().forest(forest).serving();
       if (serving != null
-          && loop.nowMillis() < waiting.groupsUntilMillis
+          && (loop.nowMillis() < waiting.groupsUntilMillis
+              || (cutsOrMutes && keepsUp(serving, watermark)))
           && !evaluators.isSuspended(forest)) {
         if (openChecks.isEmpty()) {
           waiting.needed.add(serving);
@@ -395,6 +398,11 @@ final class WatchSwitchGuard implements WatchGate {
                 state.ledger().freeze() == null
                     ? completedFuture(answer.apply(state))
                     : readThawed(answer, deadlineMillis));
+  }
+
+  private boolean keepsUp(ForestGeneration ring, long watermark) {
+    return rings.isRunning(ring)
+        && rings.progress().lagsAtMost(ring, watermark, UNLIMITED_SEARCHES_MILLIS);
   }
 
   private CompletableFuture<?> afterThaw(long deadlineMillis) {

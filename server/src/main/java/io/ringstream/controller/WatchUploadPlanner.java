@@ -9,6 +9,7 @@ import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Author;
+import io.ringstream.watch.ListPatterns;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
@@ -54,6 +55,13 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
       throw new Refusal(
           Code.CONFLICT, "A watch on groups must wait until the upgrade is finalized.");
     }
+    if (featureLevel < FeatureLevels.THIRD
+        && request.lists().hasTargets()
+        && ListPatterns.of(request.lists()).all().size() > 0) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "A watch with targets can have networks and suffixes once the upgrade is finalized.");
+    }
     StoredWatch old = state.watches().get(request.id());
     String owner =
         request
@@ -91,7 +99,8 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
             calendar.millis(),
             owner,
             /* keepsPairs= */ true,
-            /* joinsSpellings= */ featureLevel >= FeatureLevels.THIRD));
+            /* joinsSpellings= */ featureLevel >= FeatureLevels.THIRD,
+            /* dropsFound= */ featureLevel >= FeatureLevels.FOURTH));
     return changes;
   }
 

@@ -43,8 +43,8 @@ public final class Renamings implements Renaming.Source {
           .build(CacheLoader.from(file -> AssetCsv.parse(file.get())));
 
   @Override
-  public Renaming inForce(ClusterMetadata metadata) {
-    return since(metadata, Long.MAX_VALUE, completes(metadata), false);
+  public Renaming inForce(ClusterMetadata metadata, long sinceMillis) {
+    return since(metadata, sinceMillis, completes(metadata), false);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.job.TimeOnlyHolds;
 import io.ringstream.metadata.ClockJumps.EarlierNow;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RetentionRule;
@@ -68,7 +69,10 @@ final class JobPredicates {
         .flatMap(hold -> Stream.ofNullable(hold.alsoKeeps()))
         .forEach(formula -> parts.add(() -> completedFuture(formula)));
     protections.inDoubt().forEach(formula -> parts.add(() -> completedFuture(formula)));
-    Collection<String> holds = StoredHold.predicates(protections.holds()).values();
+    Collection<String> holds =
+        StoredHold.predicates(protections.holds()).values().stream()
+            .flatMap(keep -> Stream.concat(Stream.of(keep), TimeOnlyHolds.byArrival(keep).stream()))
+            .toList();
     Stream.concat(holds.stream(), Stream.ofNullable(spared))
         .forEach(keep -> parts.add(() -> orEveryLink(compileNow(keep, nowMillis))));
     for (EarlierNow earlier : protections.jumps().withoutJumps(nowMillis)) {

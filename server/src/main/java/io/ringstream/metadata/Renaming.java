@@ -14,12 +14,15 @@ import java.util.stream.Stream;
 public interface Renaming {
   /** Reads renamings from the metadata. The log formats know the rules, so they provide it. */
   interface Source {
-    /** What that metadata makes of names as logs have them. */
-    Renaming inForce(ClusterMetadata metadata);
+    /**
+     * What that metadata makes of names as logs have them, with the senders that have moved since
+     * that time.
+     */
+    Renaming inForce(ClusterMetadata metadata, long sinceMillis);
 
     /**
-     * What is in force, and what the {@link Spellings} first used since that time make of names.
-     * Their senders have moved, as a token does that gets another site or realm.
+     * The same for a watch, which may also gain patterns. A sender has moved if its token is new,
+     * or it has first used one of the {@link Spellings}.
      */
     Renaming since(ClusterMetadata metadata, long millis);
 

@@ -100,12 +100,19 @@ public record FollowedNames(PackedNameList pairs) {
     return new FollowedNames(PackedNameList.of(all));
   }
 
+  FollowedNames withoutOrigins(PackedNameList origins) {
+    return new FollowedNames(
+        PackedNameList.of(
+            pairs.toList().stream()
+                .filter(pair -> !origins.contains(pair.substring(0, pair.indexOf('\n'))))
+                .toList()));
+  }
+
   private static boolean isInNeither(String name, WatchLists lists) {
     return lists.each().stream().noneMatch(list -> list.contains(name));
   }
 
-  private static List<String> adopted(
-      List<String> names, PackedNameList list, PackedNameList oldPatterns) {
+  static List<String> adopted(List<String> names, PackedNameList list, PackedNameList oldPatterns) {
     var patterns = new HashMap<Integer, String>();
     list.likePatterns()
         .filter(index -> !oldPatterns.contains(list.get(index)))

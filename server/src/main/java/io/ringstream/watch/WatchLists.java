@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,9 +61,38 @@ public record WatchLists(
 
   /** These lists as they replace that watch's, whose followed names they take over. */
   public WatchLists replacing(@Nullable StoredWatch old) {
+    return replacing(old, false);
+  }
+
+  WatchLists replacing(@Nullable StoredWatch old, boolean dropsFound) {
     FollowedNames earlier = old == null ? null : old.lists().followed();
+    if (old != null && earlier != null && dropsFound && old.lists().hasTargets() && !hasTargets()) {
+      earlier = earlier.withoutOrigins(ListPatterns.of(old.lists()).all());
+    }
     WatchLists next = old != null && old.lists().atAnySite() && !isOnGroups() ? toAnySite() : this;
     return old == null || earlier == null ? next : earlier.passedTo(next, old.lists()).addTo(next);
+  }
+
+  /**
+   * These lists, with each name that has alerted in that watch and now gives way to a pattern.
+   * Otherwise it would leave the watch, be found again, and alert twice.
+   */
+  public WatchLists keepingAlertedOf(@Nullable StoredWatch old) {
+    if (old == null || !hasTargets() || !old.lists().hasTargets()) {
+      return this;
+    }
+    FollowedNames followed = old.lists().followed();
+    Set<String> added = followed == null ? Set.of() : followed.added();
+    List<String> leaving =
+        old.alertedNames().stream()
+            .mapToObj(old.lists().a()::get)
+            .filter(name -> !a.contains(name) && !added.contains(name))
+            .toList();
+    List<String> pairs =
+        leaving.isEmpty()
+            ? List.of()
+            : FollowedNames.adopted(leaving, a, PackedNameList.of(List.of()));
+    return pairs.isEmpty() ? this : new FollowedNames(PackedNameList.of(pairs)).addTo(this);
   }
 
   WatchLists toAnySite() {

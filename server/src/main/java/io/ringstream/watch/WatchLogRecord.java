@@ -27,6 +27,7 @@ public sealed interface WatchLogRecord {
    *
    * @param keepsPairs what has alerted is remembered when {@code each_neighbor} changes
    * @param joinsSpellings and when an address becomes the network of that one address
+   * @param dropsFound a watch that loses its targets loses the entities that its patterns found
    */
   record Put(
       String id,
@@ -35,7 +36,8 @@ public sealed interface WatchLogRecord {
       long atMillis,
       String owner,
       @Since(FeatureLevels.SECOND) boolean keepsPairs,
-      @Since(FeatureLevels.THIRD) boolean joinsSpellings)
+      @Since(FeatureLevels.THIRD) boolean joinsSpellings,
+      @Since(FeatureLevels.FOURTH) boolean dropsFound)
       implements WatchLogRecord {
     /** Versions before 0.3 stored no owner, which is read as an empty one. */
     public Put {
@@ -43,7 +45,7 @@ public sealed interface WatchLogRecord {
     }
 
     public Put(String id, @Nullable Webhook webhook, String by, long atMillis, String owner) {
-      this(id, webhook, by, atMillis, owner, false, false);
+      this(id, webhook, by, atMillis, owner, false, false, false);
     }
   }
 

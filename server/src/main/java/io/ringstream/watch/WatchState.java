@@ -136,7 +136,9 @@ public record WatchState(
     var bytes = new ByteArrayOutputStream(upload.stream().mapToInt(part -> part.length).sum());
     upload.forEach(bytes::writeBytes);
     StoredWatch old = watches.get(put.id());
-    WatchLists lists = CborCodec.decodeStored(bytes.toByteArray(), WatchLists.class).replacing(old);
+    WatchLists lists =
+        CborCodec.decodeStored(bytes.toByteArray(), WatchLists.class)
+            .replacing(old, put.dropsFound());
     LinkProgress links =
         old == null
             ? LinkProgress.from(revision + 1)

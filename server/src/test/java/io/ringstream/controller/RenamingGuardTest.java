@@ -510,6 +510,16 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     assertThat(watches.warnings()).anyMatch(it -> it.contains("in the requests of zeek"));
   }
 
+  @Test
+  void statusNamesAMuteThatMissesTheSiteOfARequest() {
+    mute("m", "src == 'host:10.0.0.7'");
+
+    use(new Spelling("other", Spelling.Kind.SITE, "oslo"), 1);
+
+    assertThat(checkedWarnings())
+        .anyMatch(it -> it.contains("the mute m (host:10.0.0.7 becomes host:oslo/10.0.0.7)"));
+  }
+
   private void hold(String keep) {
     change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
   }

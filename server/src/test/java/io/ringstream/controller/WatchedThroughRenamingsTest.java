@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Token;
 import io.ringstream.controller.RandomLogs.Log;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that would have matched a watch under the names from when it was set still does. */
 class WatchedThroughRenamingsTest extends RenamingFixture {
@@ -157,6 +159,34 @@ class WatchedThroughRenamingsTest extends RenamingFixture {
         .containsExactlyInAnyOrder("account:pc1$@corp", "account:ann@srv01.*");
     assertThat(matches("old", "account:ann@srv01.mill.example")).isTrue();
     assertThat(lists("new").names()).isEqualTo(4);
+  }
+
+  @Test
+  void aPatternThatCannotBeSoughtUntilTheFinalizeIsRefused() {
+    change(it -> it.withFeatureLevel(FeatureLevels.SECOND));
+    var lists =
+        new WatchLists(PackedNameList.of(List.of("*.bad.example")), PackedNameList.of(names(1)));
+
+    assertThat(
+            await(watches.put(new PutWatch("w", lists, null, null, null, null, null, ADMIN)))
+                .exceptionNow())
+        .hasMessageContaining("once the upgrade is finalized");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new token's other site looks like a new branch",
+      withExceptions = KnownBug.class)
+  void aWatchFollowsASensorFromOneSiteToANewTokensSite() {
+    createSensor("old", "oslo");
+    calendarAheadMillis += HOUR;
+    put("w", List.of("host:oslo/10.0.0.5"));
+
+    createSensor("new", "rome");
+    change(it -> it.withAccessTokens(it.access().tokens().without("old")));
+    settle();
+
+    KnownBug.showsIn(() -> assertThat(matches("w", "host:rome/10.0.0.5")).isTrue());
   }
 
   private boolean holdsBackJobs() {

@@ -143,7 +143,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  void aWatchOnGroupsThatCannotBeCheckedHoldsUpNoCutAndTheAuditLogSaysSo() {
+  void aCutWaitsForAWatchOnGroupsUntilItsAlertsAreAbandoned() {
     endBuild(false);
     var lists = WatchLists.onGroups(new GroupRule(null, 0, 5), null);
     assertThat(
@@ -153,12 +153,17 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     runFor(1_000);
     endBuild(false);
 
+    runFor(LONG_MILLIS);
+    assertThat(cutIsDone()).isFalse();
+    assertThat(watches.warnings()).anyMatch(it -> it.contains("(large) with --abandon-alerts"));
+
+    while (rounds.state().ledger().freeze() != null) {
+      runFor(100);
+    }
+    assertThat(await(watches.delete(new DeleteWatch("large", true, ADMIN)))).isCompleted();
+    runFor(LONG_MILLIS);
     assertThat(cutIsDone()).isTrue();
-    assertThat(rounds.state().ledger().freeze()).isNull();
-    assertThat(rounds.state().audit())
-        .filteredOn(entry -> entry.action().equals("watches.passed"))
-        .extracting(AuditEntry::subject)
-        .containsExactly("large");
+    assertThat(unchecked()).containsExactly("large");
   }
 
   @Test

@@ -47,7 +47,22 @@ class JobPredicatesTest {
     assertThat(keeps("time < timestamp('2000-01-01T00:00:00Z')", Map.of(), 99)).isFalse();
   }
 
+  @Test
+  void aHoldByTimeAloneAlsoKeepsWhatHasJustArrived() {
+    var month = new StoredHold("time >= now - duration('720h')", 0, "root", 0, List.of());
+    var meant = new StoredHold("now - duration('720h') <= time", 0, "root", 0, List.of());
+
+    assertThat(keeps("true", Map.of("month", month), 1, 149)).isTrue();
+    assertThat(keeps("true", Map.of("month", month), 1, 2)).isFalse();
+    assertThat(keeps("true", Map.of("meant", meant), 1, 149)).isFalse();
+  }
+
   private static boolean keeps(String drop, Map<String, StoredHold> holds, int dayOfLink) {
+    return keeps(drop, holds, dayOfLink, dayOfLink);
+  }
+
+  private static boolean keeps(
+      String drop, Map<String, StoredHold> holds, int dayOfLink, int dayOfArrival) {
     var loop = new ManualEventLoop();
     var calendar = new ClusterClock(InstantSource.fixed(Instant.ofEpochMilli(NOW)), () -> 0);
     calendar.adopt(new ClusterTime(NOW, true));
@@ -56,7 +71,7 @@ class JobPredicatesTest {
             .compileKept(new Protections(holds, JUMPS), drop, null, NOW);
     loop.runFor(0);
     var link = new Link("a", "b", Instant.ofEpochMilli(dayOfLink * DAY), "", List.of());
-    var chunk = Chunks.pack(List.of(link)).unpack().receivedByDefaultAt(dayOfLink * DAY);
+    var chunk = Chunks.pack(List.of(link)).unpack().receivedByDefaultAt(dayOfArrival * DAY);
     return kept.resultNow().filter(it -> LinkPredicate.of(it).matches(chunk).get(0)).isPresent();
   }
 }

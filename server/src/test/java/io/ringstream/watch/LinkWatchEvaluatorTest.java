@@ -339,7 +339,7 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     commit(
         List.of(
             new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
-            new WatchLogRecord.Put(id, null, "ann", 0, "ann", true, true)));
+            new WatchLogRecord.Put(id, null, "ann", 0, "ann", true, true, true)));
   }
 
   private void save(List<String> names) {

@@ -3,6 +3,7 @@ package io.ringstream.controller.job;
 import io.ringstream.api.PredicateText;
 import io.ringstream.metadata.ClusterMetadata;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -25,6 +26,13 @@ public final class TimeOnlyHolds {
 
   private static boolean testsOnlyTime(String keep) {
     return RETENTION.matcher(keep).find() && !PredicateText.hasInCode(ARRIVAL, keep);
+  }
+
+  /** What such a hold keeps besides: the same links by their arrival. */
+  public static Optional<String> byArrival(String keep) {
+    return Optional.of(keep)
+        .filter(TimeOnlyHolds::testsOnlyTime)
+        .map(it -> RETENTION.matcher(it).replaceAll("received"));
   }
 
   /** A hold that keeps all that this one does, and by arrival what it keeps only by time. */

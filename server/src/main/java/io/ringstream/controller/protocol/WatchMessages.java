@@ -27,6 +27,10 @@ public final class WatchMessages {
       @Nullable String owner,
       Author author)
       implements Change<Watch.Saved> {
+    public PutWatch with(WatchLists next) {
+      return new PutWatch(id, next, url, authorization, secret, format, owner, author);
+    }
+
     @Override
     public boolean bulk() {
       return true;

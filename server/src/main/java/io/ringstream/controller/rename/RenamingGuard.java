@@ -214,7 +214,9 @@ public final class RenamingGuard {
     }
     List<StandingPredicate> predicates = StandingPredicate.shapingGroupsIn(metadata);
     if (!predicates.isEmpty()) {
-      Renaming renaming = source.inForce(metadata);
+      long oldestMillis =
+          predicates.stream().mapToLong(StandingPredicate::setMillis).min().orElseThrow();
+      Renaming renaming = source.inForce(metadata, oldestMillis);
       if (!warnedAbout.equals(List.of(predicates, renaming))) {
         warnedAbout = List.of(predicates, renaming);
         predicateMisses = StandingPredicate.misses(predicates, renaming, _ -> Stream.empty());

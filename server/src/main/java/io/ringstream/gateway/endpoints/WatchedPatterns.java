@@ -2,6 +2,7 @@ package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.model.search.NamePattern;
 import io.ringstream.watch.PackedNameList;
 import java.util.List;
@@ -22,6 +23,11 @@ final class WatchedPatterns {
       throw StrictDecoding.invalid(
           "group_of",
           "must be one entity, and not a pattern. If an entity has that name, add verbatim=true");
+    }
+    if (watch.groupOf() != null && AccountNames.isLocal(watch.groupOf())) {
+      throw StrictDecoding.invalid(
+          "group_of",
+          "is a local account, which logs name with its machine, as in account:root@web1. If an entity has that name, add verbatim=true");
     }
     watch.a().forEach(name -> require("a", name));
     if (watch.b() != null) {

@@ -102,11 +102,16 @@ public final class SparedTags {
       case Formula.Related(StringExpr.Literal left, Formula.Relation relation, StringExpr right)
           when isTag(right) && relation == Formula.Relation.EQUALS ->
           addRelated(relation, left);
-      case Formula.Matches it when isTag(it.text()) ->
+      case Formula.Matches it when isTag(it.text()) -> {
+        // Stored classes may be known by their places in the text.
+        for (String regex :
+            it.classes().isEmpty() ? RegexBranches.of(it.regex()) : List.of(it.regex())) {
           add(
               null,
-              "a tag that matches \"" + it.regex() + "\"",
-              new Formula.Matches(TAG, it.regex(), it.classes(), it.guarded()));
+              "a tag that matches \"" + regex + "\"",
+              new Formula.Matches(TAG, regex, it.classes(), it.guarded()));
+        }
+      }
       case Formula.OneOf it ->
           it.words().stream()
               .map(word -> new Formula.OneOf(it.text(), List.of(word)))

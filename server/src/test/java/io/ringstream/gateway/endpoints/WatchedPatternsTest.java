@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Watch;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,14 @@ class WatchedPatternsTest {
       })
   void aSuffixThatNoDomainHasIsRefused(String name) {
     assertThatThrownBy(() -> check(name, null)).hasMessageContainingAll(name, "no domain");
+  }
+
+  @Test
+  void theGroupOfALocalAccountNeedsItsMachine() {
+    assertThatThrownBy(
+            () -> WatchedPatterns.requireMatchable(Watch.Definition.ofGroup("account:root", 60)))
+        .hasMessageContaining("account:root@web1");
+    WatchedPatterns.requireMatchable(Watch.Definition.ofGroup("account:root@web1", 60));
   }
 
   private static void check(String name, List<String> targets) {

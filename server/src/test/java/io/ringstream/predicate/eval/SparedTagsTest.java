@@ -14,6 +14,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SparedTagsTest {
   @ParameterizedTest
+  @ValueSource(strings = {"^(case|incidnet)$", "^case$|^incidnet$", "^(?:c(as|xx)e|incident)$"})
+  void aMisspelledBranchOfAPatternIsSoughtByItself(String regex) {
+    assertThat(sparedBy("!tags.exists(t, t.matches('%s'))".formatted(regex)))
+        .filteredOn(tag -> !tag.isOneOf(Set.of("case", "incident")))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"^(c|a|s|e)+$", "^c[|a]se$", "^case\\|?$", "^case$|(?i)x", "^((c|a)|s|e)*$"})
+  void whatIsNoChoiceBetweenTagsStaysWhole(String regex) {
+    assertThat(RegexBranches.of(regex)).containsExactly(regex);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "!('case' in tags)",
