@@ -3971,7 +3971,7 @@ components:
               keep: {$ref: "#/components/schemas/Predicate"}
               set_by: {type: string}
               set_at: {type: string, format: date-time}
-              warning: {type: string, description: "Which further links it keeps until it is set again, because names may have changed. Missing if there are none."}
+              warning: {type: [string, "null"], description: "Which further links it keeps until it is set again, because names may have changed. Null if there are none."}
         cancelled:
           type: array
           items: {type: string}

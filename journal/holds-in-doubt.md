@@ -26,11 +26,11 @@ The price is that an admin must set such a hold again after a change, before a c
 | A batch is dated before the change that it causes, as a realm's first logon is, and its gateway's clock may be a minute behind | The doubt begins five minutes before the change. A request lasts 4.5 s. Positions would be exact, but no formula can test one. |
 | The cluster's time is put back | The doubt's start goes back with it. |
 | The node that compiles a cut has older metadata, or an older release | The controller adds the doubts itself as it accepts the cut. |
-| Before the finalize nothing new can be stored, and an older controller notes nothing | There the doubt is derived: it begins when the hold was set. The finalize stores that. |
+| Before the finalize nothing new can be stored, and an older controller notes nothing | There the doubt is derived, and covers every link. The finalize stores that. At first it began when the hold was set, but [that date bounds nothing](bugs/three-ways-around-a-holds-doubt.md). |
 | A hold of 0.4.0 may have missed names for a year | The same rule. |
 | A backup has no doubts, no spellings and perhaps no tokens | A restored hold that reads names keeps every link. |
 | A spelling has no room in the metadata | The gateway reports it whenever some hold still trusts that sender. |
-| The retry of an older request sets the hold as it stands | It confirms nothing. Only a request whose revision is current does. |
+| The retry of an older request sets the hold as it stands | It confirms nothing. Only a request whose revision is current does, and every change of names advances that revision. |
 | A token is created or revoked | It counts unless all tokens state the same, since nobody knows whose sensors move where. |
 
 ## What stays of the model

@@ -1,6 +1,5 @@
 package io.ringstream.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +20,7 @@ public record Holds(Map<String, Hold> holds, List<String> cancelled) {
    * @param warning says which further links it keeps until it is set again, because names have
    *     changed; null if there are none
    */
-  public record Hold(
-      String keep,
-      String setBy,
-      Instant setAt,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warning) {
+  public record Hold(String keep, String setBy, Instant setAt, @Nullable String warning) {
     public Hold(String keep, String setBy, Instant setAt) {
       this(keep, setBy, setAt, null);
     }

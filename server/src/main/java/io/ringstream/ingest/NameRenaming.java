@@ -16,7 +16,6 @@ import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
-import io.ringstream.model.search.AnySite;
 import io.ringstream.model.search.NamePattern;
 import io.ringstream.model.search.PatternTable;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -97,11 +96,10 @@ record NameRenaming(
     long count = 0;
     for (String name : names) {
       String realm = AccountNames.realmOf(name);
+      String host = realm.isEmpty() ? name : HOST + realm;
       long addresses =
-          Stream.concat(
-                  Stream.of(name),
-                  machines.addressesOf(realm.isEmpty() ? name : HOST + realm).stream())
-              .filter(AnySite::mayGetASite)
+          Stream.concat(Stream.of(host), machines.addressesOf(host).stream())
+              .filter(EntityNameNormalizer::isPrivateHost)
               .count();
       if (addresses > 0 && areUnlisted) {
         return Long.MAX_VALUE;

@@ -41,13 +41,16 @@ public record NameDoubt(long fromMillis, List<String> senders, List<String> caus
     return after(0, "", cause);
   }
 
-  /** Earlier levels record no changes, so there any may have come since a predicate was set. */
+  /**
+   * Earlier levels record no changes of names. Nor does a predicate's date bound them: it may be
+   * that of a restore, or from a clock that was put back since.
+   */
   static @Nullable NameDoubt atLevel(
-      int featureLevel, @Nullable NameDoubt recorded, String predicate, long setMillis) {
+      int featureLevel, @Nullable NameDoubt recorded, String predicate) {
     return recorded == null
             && featureLevel < FeatureLevels.FOURTH
             && PredicateText.readsNames(predicate)
-        ? after(setMillis, "", "an upgrade")
+        ? ofEveryLink("an upgrade, which must be finalized first")
         : recorded;
   }
 

@@ -46,7 +46,7 @@ public record StoredHold(
 
   /** With the doubt that it has at that feature level, whether or not that is stored. */
   public StoredHold atLevel(int featureLevel) {
-    return with(NameDoubt.atLevel(featureLevel, doubt, keep, sinceMillis));
+    return with(NameDoubt.atLevel(featureLevel, doubt, keep));
   }
 
   /** A cut has the rules of each time zone once, so those count for no hold. */

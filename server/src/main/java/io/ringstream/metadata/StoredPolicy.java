@@ -52,7 +52,7 @@ public record StoredPolicy(
   /** With the doubt that it has at that feature level, whether or not that is stored. */
   public StoredPolicy atLevel(int featureLevel) {
     return policy instanceof Policy.Schedule schedule
-        ? with(NameDoubt.atLevel(featureLevel, doubt, schedule.drop(), sinceMillis))
+        ? with(NameDoubt.atLevel(featureLevel, doubt, schedule.drop()))
         : this;
   }
 

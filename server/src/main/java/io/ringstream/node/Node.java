@@ -40,6 +40,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.NewLeader;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.export.ExportContext;
 import io.ringstream.export.ExportCoordinator;
@@ -494,6 +495,7 @@ public final class Node implements ClusterApi {
             controller,
             dispatch,
             service,
+            new HoldCheck(new Renamings()),
             clock));
   }
 

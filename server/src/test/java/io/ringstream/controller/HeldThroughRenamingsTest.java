@@ -13,8 +13,10 @@ import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.ingest.Renamings;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.Declarations;
 import io.ringstream.metadata.ClusterMetadata;
@@ -87,9 +89,7 @@ class HeldThroughRenamingsTest extends RenamingFixture {
 
     var toKeep = new ArrayList<Link>();
     for (int step = 0; step < 5; step++) {
-      // Only the newest level records that the time was put back.
-      long back = level == FeatureLevels.FOURTH ? -3 * HOUR : 0;
-      calendarAheadMillis += draw.oneOf(List.of(0L, HOUR, HOUR, back));
+      calendarAheadMillis += draw.oneOf(List.of(0L, HOUR, HOUR, -3 * HOUR));
       if (draw.random().nextInt(4) == 0) {
         change(it -> it.withFeatureLevel(FeatureLevels.FOURTH));
       }
@@ -161,6 +161,35 @@ class HeldThroughRenamingsTest extends RenamingFixture {
     rename(withAssets("name,address\ndb1,10.0.0.4\n"));
 
     assertThat(metadata().retention().doubts()).isEmpty();
+  }
+
+  @Test
+  void everyChangeOutdatesTheRequestsThatWereWrittenBeforeIt() {
+    hold(KEEP, ROOT);
+    for (String machine : List.of("db1", "db2")) {
+      long revision = rounds.state().revisions().newest();
+
+      rename(withAssets("name,address\n" + machine + ",10.0.0.4\n"));
+
+      var revisions = new NextControllerState(rounds.state()).revisions();
+      assertThat(revisions.isUnchangedSince("/v1/holds/h", revision)).isFalse();
+    }
+  }
+
+  @Test
+  void beforeTheFinalizeEveryLinkIsKeptAndABackupProtectsItselfFromEarlierReleases() {
+    change(it -> it.withFeatureLevel(FeatureLevels.THIRD));
+    Link old = send(OTHER, nowMillis()).getFirst();
+    rename(withAssets("name,address\ndb1,10.0.0.5\n"));
+    calendarAheadMillis += HOUR;
+    hold(KEEP, ROOT);
+    var backups = new HoldCheck(new Renamings());
+
+    assertThat(isDropped(old)).isFalse();
+    assertThat(backups.forBackup(metadata())).containsKey("until-holds-are-mended");
+    change(it -> it.withFeatureLevel(FeatureLevels.FOURTH));
+    assertThat(isDropped(old)).isFalse();
+    assertThat(backups.forBackup(metadata())).containsOnlyKeys("h");
   }
 
   private boolean isDropped(Link link) {

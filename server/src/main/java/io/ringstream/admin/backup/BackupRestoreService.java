@@ -15,6 +15,7 @@ import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
+import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.job.JobService;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
@@ -49,6 +50,7 @@ public record BackupRestoreService(
     ControllerClient controller,
     ClusterApi.Links links,
     JobService jobs,
+    HoldCheck holds,
     InstantSource calendar)
     implements ClusterApi.Backups {
   private static final long TIMEOUT_MILLIS = 3_000;
@@ -133,7 +135,7 @@ public record BackupRestoreService(
         LongStream.of(present.positions()).boxed().toList(),
         mutes,
         new TreeMap<>(
-            Maps.transformValues(metadata.retention().holds(), BackupRestoreService::predicateOf)),
+            Maps.transformValues(holds.forBackup(metadata), BackupRestoreService::predicateOf)),
         unfinishedTaggings(metadata, present.watermark()),
         Maps.transformValues(metadata.naming().realms(), stored -> stored.realm().name()),
         Maps.transformValues(

@@ -10,6 +10,8 @@ import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Spelling;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link NameDoubt} to the holds and schedules that read names, in the round that changes
@@ -36,9 +38,12 @@ public final class NameDoubts {
       kept = kept.withDoubts(it -> it == null ? null : it.putBackTo(nowMillis));
     }
     if (before.featureLevel() < FeatureLevels.FOURTH) {
-      kept = kept.atLevel(before.featureLevel());
+      kept = kept.withDoubts(NameDoubt.ofEveryLink("an upgrade")::and);
     }
     var doubts = new ArrayList<>(NamingChanges.between(before, after, nowMillis));
+    if (!doubts.isEmpty()) {
+      outdateRequests(pendingState, nowMillis);
+    }
     if (isRestoring(before, after)) {
       // A backup has neither the doubts of its holds, nor all that shaped its names.
       doubts.addFirst(NameDoubt.ofEveryLink("a restore"));
@@ -49,7 +54,8 @@ public final class NameDoubts {
   /** For the spellings that the metadata has no room to note, each time that they are used. */
   public static void noteUnlisted(
       NextControllerState pendingState, List<Spelling> used, long nowMillis) {
-    if (pendingState.metadata().featureLevel() >= FeatureLevels.FOURTH) {
+    if (pendingState.metadata().featureLevel() >= FeatureLevels.FOURTH && !used.isEmpty()) {
+      outdateRequests(pendingState, nowMillis);
       revise(
           pendingState,
           pendingState.metadata().retention(),
@@ -57,10 +63,25 @@ public final class NameDoubts {
     }
   }
 
+  /** A request that was written before a change must not end the doubt which that change gives. */
+  private static void outdateRequests(NextControllerState pendingState, long changeId) {
+    if (isRunning(pendingState.metadata().restore())) {
+      // All stays in doubt until it ends, and its own requests must not be refused.
+      return;
+    }
+    for (StandingPredicate it : StandingPredicate.keepingLinksIn(pendingState.metadata())) {
+      pendingState
+          .revisions()
+          .accept((it.isHold() ? "/v1/holds/" : "/v1/policies/") + it.id(), changeId);
+    }
+  }
+
+  private static boolean isRunning(@Nullable StoredRestore restore) {
+    return restore != null && restore.state() == Restore.State.RUNNING;
+  }
+
   private static boolean isRestoring(ClusterMetadata before, ClusterMetadata after) {
-    StoredRestore restore = after.restore();
-    return restore != null
-        && (restore.state() == Restore.State.RUNNING || !restore.equals(before.restore()));
+    return isRunning(after.restore()) || !Objects.equals(before.restore(), after.restore());
   }
 
   private static void revise(

@@ -3,7 +3,6 @@ package io.ringstream.model.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,7 @@ public final class AnySite {
     byte[] bytes = name.getBytes(UTF_8);
     int start = startOfAddress(bytes, 0, bytes.length);
     return start < bytes.length
-        && EntityNameNormalizer.isPrivateHost(
-            "host:" + new String(bytes, start, bytes.length - start, UTF_8));
+        && SearchKeys.address(new String(bytes, start, bytes.length - start, UTF_8)) != null;
   }
 
   /** It is {@code to} for a name that can have no address. */
