@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Parses Zeek's TSV, in which lines that begin with {@code #} describe the rows that follow. */
@@ -33,6 +34,8 @@ final class ZeekTsvParser implements LineSplitter.Reader {
   /** It ends within the six columns with which all of Zeek's logs of connections begin. */
   private static final Pattern CUT_ROW =
       Pattern.compile("[^\t]++\tC\\w++\t[^\t]*+(\t\\d*+(\t[\\p{XDigit}.:]*+\t?)?)?");
+
+  private static final Pattern NUMBER = Pattern.compile("-?\\d[\\d.eE+-]*+");
 
   private final ZeekFormat zeek = new ZeekFormat();
   private final LogFieldValues values = zeek.schema().newValues();
@@ -53,6 +56,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     String unset = "-";
     String path = "";
     int[] slots = {};
+    List<String> types = List.of();
     String pathOfColumns = "";
   }
 
@@ -92,7 +96,9 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       case "#empty_field" -> header.empty = value;
       case "#unset_field" -> header.unset = value;
       case "#path" -> header.path = value;
+      case "#types" -> header.types = words.subList(1, words.size());
       case "#fields" -> {
+        header.types = List.of();
         header.slots = slots(words.subList(1, words.size()));
         header.pathOfColumns = ZeekFormat.pathOfColumns(words.subList(1, words.size()));
       }
@@ -129,6 +135,9 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       return;
     }
     if (layout == null) {
+      if (isCutShort(row)) {
+        readDescribedRow(row); // It says how many columns are missing.
+      }
       if (!stated.skipsOthers() && mayGiveLink(row)) {
         throw SenderFact.COLUMNS.missing(sender);
       }
@@ -137,6 +146,25 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     }
     readColumns(row, slots(layout.columns()));
     values.add(pathSlot, layout.path());
+  }
+
+  /** Whether the row is the beginning of one that the header describes. */
+  private boolean isCutShort(String row) {
+    List<String> cells = Splitter.on(header.separator).limit(MAX_COLUMNS).splitToList(row);
+    return cells.size() < header.slots.length
+        && IntStream.range(0, Math.min(cells.size() - 1, header.types.size()))
+            .allMatch(at -> hasType(cells.get(at), header.types.get(at)));
+  }
+
+  private boolean hasType(String cell, String type) {
+    return cell.equals(header.unset)
+        || switch (type) {
+          case "count", "int", "port", "double", "interval" -> NUMBER.matcher(cell).matches();
+          case "bool" -> cell.equals("T") || cell.equals("F");
+          case "addr" -> EntityNameNormalizer.host(cell) != null;
+          case "enum" -> !NUMBER.matcher(cell).matches();
+          default -> true;
+        };
   }
 
   private static boolean mayGiveLink(String row) {

@@ -8,8 +8,10 @@ import static io.ringstream.ingest.format.Bodies.refusal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Json;
 import java.io.ByteArrayInputStream;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A record counts as having no link only if its format and kind are known, and an end is absent.
@@ -61,6 +64,7 @@ class NoSilentDropsTest {
   @ValueSource(
       strings = {
         "{'ts':1767225600,'who':'ann'}",
+        "{'ts':1767225600,'who':'ann','from':'10.0.0.1','key':'k','old_value':1,'new_value':2}",
         "{'@timestamp':1767225600,'user':{'name':'ann'}}",
         "{'timestamp':1767225600,'event_type':'vpn'}"
       })
@@ -78,6 +82,10 @@ class NoSilentDropsTest {
         "'node':'logger','message':'got hello'",
         "'peer':'zeek','percent_lost':0",
         "'gaps':0",
+        "'src_addr':'10.0.0.1','note':'Signatures::Sensitive_Signature','sig_id':'s'",
+        "'id':'X::y','old_value':'a','new_value':'b'",
+        "'analyzer':'IP','protocol_id':'0x2','first_bytes':'11'",
+        "'peer':'zeek','name':'x','bounds':[1],'values':[1],'sum':1,'observations':1",
         "'note':'Scan','src':'10.0.0.1','dst':'10.0.0.2','suppress_for':3600",
         "'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','stratum':2"
       })
@@ -163,6 +171,43 @@ class NoSilentDropsTest {
                 collect(
                     Map.of("columns", "default"), wrapped("dstaddr srcaddr start"), wrapped(FLOW))))
         .containsExactly(PAIR);
+  }
+
+  @Test
+  void aCutRowIsUnreadableAndAShorterOneOfAnotherLogWaits() {
+    String fields = wrapped(tabs("#fields " + ENDS.replace(',', ' ') + " a auth_success b c d"));
+    String types = wrapped(tabs("#types time string addr port addr port count bool count - -"));
+    String whole = wrapped(tabs(ROW + "2 T 1 - -"));
+
+    ParsedBody body = collect(Map.of(), fields, types, whole, wrapped(tabs(ROW + "2 T 1")));
+
+    assertThat(pairs(body)).containsExactly(PAIR);
+    assertThat(body.firstProblems()).singleElement().asString().contains("has 9 columns");
+    assertThatThrownBy(
+            () -> collect(Map.of(), fields, types, whole, wrapped(tabs(ROW + "ann Success RDP"))))
+        .hasMessageContaining("--columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "445,'endpoint':'svcctl','operation':'CreateServiceW'",
+        "135,'operation':'ept_map'",
+        "49667,'endpoint':'drsuapi','operation':'DRSBind'"
+      })
+  void aRemoteCallNeedsNoPipe(String rest) {
+    String call = "{'ts':1767225600,'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','id.resp_p':";
+
+    assertThat(pairs(collect(Map.of(), json(call + rest + "}")))).containsExactly(PAIR);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Its fields could be a link's", withExceptions = KnownBug.class)
+  void zeeksTracerouteLogHoldsUpNoCollector() {
+    String event = json("{'ts':1767225600,'src':'10.0.0.1','dst':'10.0.0.2','proto':'udp'}");
+
+    KnownBug.showsIn(
+        () -> assertThatCode(() -> collect(Map.of(), event)).doesNotThrowAnyException());
   }
 
   @Test

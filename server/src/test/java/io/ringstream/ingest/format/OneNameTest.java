@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.KnownBug;
 import io.ringstream.api.Realm;
 import io.ringstream.ingest.format.field.Assets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,11 +30,11 @@ class OneNameTest {
           BodyFormat.ECS,
           "{'@timestamp':1767225600,'host.name':'MACHINE','winlog':{'event_id':4624,'event_data':{'TargetUserName':'USER','TargetDomainName':'REALM','IpAddress':'10.0.0.1'}}}",
           BodyFormat.OCSF,
-          "{'class_uid':3002,'activity_id':1,'status_id':1,'time':1767225600000,'user':{'name':'USER','domain':'REALM'},'src_endpoint.ip':'10.0.0.1','dst_endpoint.hostname':'MACHINE'}",
+          "{'class_uid':3002,'activity_id':1,'status_id':1,'time':1767225600000,'metadata.product.vendor_name':'Microsoft','user':{'name':'USER','domain':'REALM'},'src_endpoint.ip':'10.0.0.1','dst_endpoint.hostname':'MACHINE'}",
           BodyFormat.ZEEK,
           "{'_path':'ntlm','ts':1767225600,'id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','username':'USER','domainname':'REALM','success':true,'server_nb_computer_name':'SHORT','server_dns_computer_name':'MACHINE'}",
           BodyFormat.CEF,
-          "CEF:0|a|b|1|1|login|1|rt=1767225600000 src=10.0.0.1 dhost=MACHINE duser=USER dntdom=REALM outcome=success");
+          "CEF:0|Microsoft|b|1|1|login|1|rt=1767225600000 src=10.0.0.1 dhost=MACHINE duser=USER dntdom=REALM outcome=success");
 
   @ParameterizedTest
   @CsvSource({
@@ -76,6 +77,45 @@ class OneNameTest {
 
     assertThat(account(BodyFormat.WINDOWS, naming, "ann", "CORP", machine))
         .isEqualTo("account:ann@" + realm);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Okta, dntdom=ACME dhost=acme.okta.com, ann@acme",
+    "Okta, dntdom=ACME dhost=acme.example dst=10.0.0.2, ann@acme",
+    "Okta, dntdom=ACME dvchost=acme.okta.com, ann@acme",
+    "Any, dntdom=SRV01 dst=10.0.0.2 dvchost=srv01.mill.example, ann@srv01.mill.example",
+    "Microsoft, dntdom=SRV01 dhost=srv01 dvchost=srv01.mill.example, ann@srv01.mill.example"
+  })
+  void cefsRealmIsAMachineOnlyIfThatMachineLogsIt(String vendor, String keys, String account) {
+    assertThat(accountInCef(vendor, keys)).isEqualTo("account:" + account);
+  }
+
+  @Test
+  void ocsfsTenantOwnsNoAccount() {
+    String record =
+        json(
+            "{'class_uid':3002,'activity_id':1,'status_id':1,'time':1767225600000,'user':{'name':'ann','domain':'ACME'},'src_endpoint.ip':'10.0.0.1','dst_endpoint.hostname':'acme.okta.com'}");
+
+    assertThat(links(read(named(as(BodyFormat.OCSF), naming("", 4)), record)).getFirst().src())
+        .isEqualTo("account:ann@acme");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The record does not show the machine", withExceptions = KnownBug.class)
+  void aLocalAccountHasOneNameThoughARecordLacksProofOfItsMachine() {
+    String inZeek = account(BodyFormat.ZEEK, naming("", 4), "ann", "SRV01", "srv01");
+    String inCef = accountInCef("Any", "dntdom=SRV01 dhost=srv01.mill.example");
+
+    KnownBug.showsIn(
+        () -> assertThat(List.of(inZeek, inCef)).containsOnly("account:ann@srv01.mill.example"));
+  }
+
+  private static String accountInCef(String vendor, String keys) {
+    String record =
+        "CEF:0|%s|b|1|1|login|1|rt=1767225600000 src=10.0.0.1 duser=ann outcome=success %s"
+            .formatted(vendor, keys);
+    return links(read(named(as(BodyFormat.CEF), naming("", 4)), record)).getFirst().src();
   }
 
   @Test

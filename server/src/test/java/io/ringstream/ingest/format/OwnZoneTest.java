@@ -26,6 +26,13 @@ class OwnZoneTest {
           Europe/Oslo;     ; rt=Jan 08 2026 10:00:00 PST;                 18:00
           Asia/Manila;     ; rt=Jan 08 2026 10:00:00 PST;                 02:00
           America/Chicago; ; rt=Jan 08 2026 10:00:00 CST;                 16:00
+          America/Chicago; ; rt=Jan 08 2026 10:00:00 EST;                 15:00
+          America/Los_Angeles; ; rt=Jan 08 2026 10:00:00 MST;             17:00
+          America/New_York; ; rt=Jan 08 2026 10:00:00 CST;                16:00
+          America/New_York; ; rt=Jan 08 2026 10:00:00 CDT;                15:00
+          America/Denver;  ; rt=Jan 08 2026 10:00:00 CST;                 16:00
+          America/Havana;  ; rt=Jan 08 2026 10:00:00 CST;                 15:00
+          Europe/Helsinki; ; rt=Jan 08 2026 10:00:00 MSK;                 07:00
           Asia/Shanghai;   ; rt=Jan 08 2026 10:00:00 CST;                 02:00
           Europe/Oslo;     ; rt=Jan 08 2026 10:00:00 MEZ;                 09:00
           Europe/Oslo;     ; rt=2026-01-08 10:00:00 JST;                  01:00

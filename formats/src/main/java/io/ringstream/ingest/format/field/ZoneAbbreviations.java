@@ -1,11 +1,14 @@
 package io.ringstream.ingest.format.field;
 
+import static com.google.common.collect.ImmutableSetMultimap.flatteningToImmutableSetMultimap;
+
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Sets;
 import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
@@ -23,15 +26,33 @@ final class ZoneAbbreviations {
           "MST", ZoneOffset.ofHours(-7),
           "PST", ZoneOffset.ofHours(-8));
 
+  /** The same within the Americas, where only Cuba has them too. */
+  private static final Map<String, ZoneOffset> USUAL_IN_AMERICA =
+      Map.of("CST", ZoneOffset.ofHours(-6), "CDT", ZoneOffset.ofHours(-5));
+
   private static final ImmutableSetMultimap<String, ZoneOffset> OFFSETS = knownToTheJdk();
+  private static final ImmutableSetMultimap<String, String> NAMES_BY_ZONE =
+      ZoneId.getAvailableZoneIds().stream()
+          .collect(
+              flatteningToImmutableSetMultimap(
+                  id -> id, id -> offsetsByName(id).keySet().stream()));
 
   private ZoneAbbreviations() {}
 
   /** That is the stated zone, unless the abbreviation is known and that zone never has it. */
   static ZoneId meaning(String name, ZoneId stated, int year) throws BadRecordException {
     Set<ZoneOffset> offsets = OFFSETS.get(name);
-    if (offsets.isEmpty() || !Collections.disjoint(offsets, offsetsOf(stated, year))) {
+    if (offsets.isEmpty() || NAMES_BY_ZONE.containsEntry(stated.getId(), name)) {
       return stated;
+    }
+    Set<ZoneOffset> own = offsetsOf(stated, year);
+    if (USUAL_IN_AMERICA.containsKey(name)
+        && own.stream().allMatch(it -> it.getTotalSeconds() <= -3 * 3600)) {
+      return USUAL_IN_AMERICA.get(name);
+    }
+    Set<ZoneOffset> near = Sets.intersection(own, offsets);
+    if (near.size() == 1) {
+      return near.iterator().next();
     } else if (offsets.size() > 1 && !USUAL.containsKey(name)) {
       throw new BadRecordException(
           "time is in %s, which means several zones, and the stated %s is none of them"
@@ -50,16 +71,20 @@ final class ZoneAbbreviations {
 
   private static ImmutableSetMultimap<String, ZoneOffset> knownToTheJdk() {
     var offsets = ImmutableSetMultimap.<String, ZoneOffset>builder();
-    for (String id : ZoneId.getAvailableZoneIds()) {
-      TimeZone zone = TimeZone.getTimeZone(id);
-      offsets.put(nameOf(zone, false), ZoneOffset.ofTotalSeconds(zone.getRawOffset() / 1000));
-      if (zone.useDaylightTime()) {
-        int millis = zone.getRawOffset() + zone.getDSTSavings();
-        offsets.put(nameOf(zone, true), ZoneOffset.ofTotalSeconds(millis / 1000));
-      }
-    }
+    ZoneId.getAvailableZoneIds().forEach(id -> offsets.putAll(offsetsByName(id).entrySet()));
     // The zone database has these for the Philippines and Israel, and the JDK may not.
     return offsets.put("PST", ZoneOffset.ofHours(8)).put("IST", ZoneOffset.ofHours(2)).build();
+  }
+
+  private static Map<String, ZoneOffset> offsetsByName(String id) {
+    TimeZone zone = TimeZone.getTimeZone(id);
+    var offsets = new HashMap<String, ZoneOffset>();
+    offsets.put(nameOf(zone, false), ZoneOffset.ofTotalSeconds(zone.getRawOffset() / 1000));
+    if (zone.useDaylightTime()) {
+      int millis = zone.getRawOffset() + zone.getDSTSavings();
+      offsets.put(nameOf(zone, true), ZoneOffset.ofTotalSeconds(millis / 1000));
+    }
+    return offsets;
   }
 
   private static String nameOf(TimeZone zone, boolean inSummer) {

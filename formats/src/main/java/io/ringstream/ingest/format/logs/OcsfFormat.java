@@ -1,6 +1,8 @@
 package io.ringstream.ingest.format.logs;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
@@ -67,6 +69,7 @@ public final class OcsfFormat implements LogFormat {
       SCHEMA.field("dst_endpoint.hostname", "tls.sni", "dst_endpoint.domain");
   private static final Field COMPUTER =
       SCHEMA.field("dst_endpoint.hostname", "dst_endpoint.ip", "device.hostname");
+  private static final Field VENDOR = SCHEMA.field("metadata.product.vendor_name");
   private static final Field AUTH_PROTOCOL = SCHEMA.field("auth_protocol_id", "auth_protocol");
   private static final UserFields USER = user("user.");
   private static final UserFields ACTOR = user("actor.user.");
@@ -171,6 +174,19 @@ public final class OcsfFormat implements LogFormat {
         UNSTATED.contains(status) ? record.has(STATUS_NAME, "Success") : status.equals(SUCCESS);
     UserFields user = USER.hasNameOrEmail(record) || USER.hasDistinctId(record) ? USER : ACTOR;
     LogEvent.Logon logon = user.logon(record, ends, succeeded).at(record.name(COMPUTER));
-    return NTLM.contains(record.one(AUTH_PROTOCOL)) ? logon.byNtlm() : logon;
+    if (NTLM.contains(record.one(AUTH_PROTOCOL))) {
+      return logon.byNtlm();
+    }
+    return mayBeTenant(record, logon) ? logon.at("") : logon;
+  }
+
+  /** Whether the server bears the realm's name, as acme.okta.com does, and no sign of Windows. */
+  private static boolean mayBeTenant(LogFieldValues record, LogEvent.Logon logon) {
+    String account = AccountNames.of(logon.user(), logon.realm());
+    return account != null
+        && !AccountNames.isLocal(account)
+        && Ascii.toLowerCase(logon.computer()).startsWith(AccountNames.realmOf(account) + ".")
+        && !logon.sid().startsWith("S-1-5-")
+        && !record.has(VENDOR, "Microsoft");
   }
 }

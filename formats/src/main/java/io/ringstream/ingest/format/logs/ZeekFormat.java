@@ -73,11 +73,19 @@ public final class ZeekFormat implements LogFormat {
       SCHEMA.field("service", "duration", "orig_bytes", "resp_bytes", "history");
   private static final Field LIKE_KERBEROS = SCHEMA.field("error_msg", "till", "forwardable");
   private static final Field LIKE_RDP = SCHEMA.field("cookie", "keyboard_layout");
+  private static final Field ENDPOINT = SCHEMA.field("endpoint");
+  private static final Field OPERATION = SCHEMA.field("operation");
   private static final Field ACTION = SCHEMA.field("action");
 
   private static final Field LEVEL = SCHEMA.field("level");
   private static final Field NODE = SCHEMA.field("node");
   private static final Field MESSAGE = SCHEMA.field("message");
+  private static final Field NOTE = SCHEMA.field("note");
+  private static final Field OPTION = SCHEMA.field("id");
+  private static final Field OLD_VALUE = SCHEMA.field("old_value");
+  private static final Field NEW_VALUE = SCHEMA.field("new_value");
+  private static final Field BOUNDS = SCHEMA.field("bounds");
+  private static final Field OBSERVATIONS = SCHEMA.field("observations");
 
   /** Fields of Zeek's logs that give no link, which hardly any other program writes. */
   private static final Field OF_OTHER_LOGS =
@@ -85,7 +93,8 @@ public final class ZeekFormat implements LogFormat {
           """
           fuid conn_uids uids certificate.version certificate_version pkts_proc percent_lost
           compile_ts software_type port_num issuer_subject hashAlgorithm notice suppress_for
-          metric_type analyzer_kind seen.indicator tunnel_type ty init kuid gaps events_proc""");
+          metric_type analyzer_kind seen.indicator tunnel_type ty init kuid gaps events_proc
+          first_bytes""");
 
   /** The same for its other logs of connections, which the client's field shows to be Zeek's. */
   private static final Field OF_OTHER_PROTOCOLS =
@@ -158,9 +167,11 @@ public final class ZeekFormat implements LogFormat {
     };
   }
 
-  /** The server's whole name, if the account is one of its own. */
+  /** The server's name, if the account is one of its own. The assets may complete a short one. */
   private static String ownerOfNtlmAccount(LogFieldValues record) {
-    return record.has(SERVER_SHORT_NAME, record.one(REALM)) ? record.one(SERVER_WHOLE_NAME) : "";
+    return record.has(SERVER_SHORT_NAME, record.one(REALM))
+        ? record.one(record.has(SERVER_WHOLE_NAME) ? SERVER_WHOLE_NAME : SERVER_SHORT_NAME)
+        : "";
   }
 
   private static String serverName(LogFieldValues record) throws BadRecordException {
@@ -227,13 +238,26 @@ public final class ZeekFormat implements LogFormat {
     }
     // Zeek logs a session of Kerberos or NTLM even if it saw nothing but its ends.
     boolean isEmptyLogon = !record.has(PROTOCOL) && LOGON_PORTS.contains(record.one(SERVER_PORT));
+    boolean isCall =
+        isEmptyLogon
+            ? record.has(ENDPOINT) || record.has(OPERATION)
+            : record.has(ENDPOINT) && record.has(OPERATION);
+    if (isCall) {
+      return "dce";
+    }
     return isEmptyLogon || record.has(OF_OTHER_PROTOCOLS) ? OTHER : "";
   }
 
-  /** Its reporter.log, cluster.log and known_hosts.log have no field of their own. */
+  /**
+   * Its logs reporter, signatures, telemetry_histogram, config, cluster and known_hosts have no
+   * field that other programs would not write too.
+   */
   private static boolean isOfZeekItself(LogFieldValues record) {
     int others = record.fieldCount() - record.oneOfEach(TIMES).size();
     return record.one(LEVEL).startsWith("Reporter::")
+        || record.one(NOTE).startsWith("Signatures::")
+        || (record.has(BOUNDS) && record.has(OBSERVATIONS))
+        || (record.one(OPTION).contains("::") && record.has(OLD_VALUE) && record.has(NEW_VALUE))
         || (others == 2 && record.has(NODE) && record.has(MESSAGE))
         || (others == 1 && EntityNameNormalizer.host(record.one(HTTP_HOST)) != null);
   }

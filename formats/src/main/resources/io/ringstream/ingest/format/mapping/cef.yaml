@@ -16,7 +16,19 @@ let:
   # The server's name is often a reverse lookup, so an address comes first.
   source: first(address(r.src), address(r.c6a2), host(r.shost))
   destination: first(address(r.dst), address(r.c6a3), host(r.dhost))
-  computer: first(host(r.dhost), destination, host(r.dvchost), address(r.dvc))
+  user: first(account(r.duser, r.dntdom), account(r.suser, r.sntdom))
+  # SRV01\ann is local at srv01.corp.example, but ACME\ann is not at the tenant acme.okta.com.
+  # So a name counts only in Windows' own logs, or as that of the device that logs its address.
+  isWindows: r.deviceVendor.lowerAscii().startsWith("microsoft")
+  serverLabel: r.dhost.lowerAscii().split(".")[0]
+  deviceLabel: r.dvchost.lowerAscii().split(".")[0]
+  isOfServer: r.dhost.contains(".") && (user.endsWith("@" + serverLabel) || user.endsWith("@" + serverLabel.substring(0, 15)))
+  isOfDevice: r.dvchost.contains(".") && (user.endsWith("@" + deviceLabel) || user.endsWith("@" + deviceLabel.substring(0, 15)))
+  computer: >-
+    isOfServer && isWindows ? host(r.dhost)
+    : isOfDevice && (isWindows || has(r.dst) || has(r.c6a3)) ? host(r.dvchost)
+    : isOfServer || isOfDevice ? ""
+    : first(host(r.dhost), destination, host(r.dvchost), address(r.dvc))
   url: 'r.request.startsWith("\"") ? r.request.split("\"")[1] : r.request'
   urlStart: url.split("/")[0].lowerAscii()
   # A request may be a file's path, and index.php/login looks like a URL without its scheme.
@@ -44,7 +56,7 @@ rules:
     failed: '!outcome.contains("succe") || outcome.contains("unsucce") || outcome.contains("no") && outcome.matches("(^|[^a-z])not?[ _-]?succe") || blocked'
     skip: no_account
     links:
-      - src: first(account(r.duser, r.dntdom), account(r.suser, r.sntdom))
+      - src: user
         dst: source
         kind: '"logon"'
 
