@@ -359,6 +359,33 @@ class DiskRoomTest {
   }
 
   @Test
+  void steadyTokensAreNotRefusedInTheEndForRoomThatSomethingElseTook() {
+    addTokens(Token.Role.SENSOR, "one", "other");
+    spentAt(0.96);
+    liveness.tokenShares().age(room(), metadata);
+
+    take("one", 100_000_000);
+    take("other", 100_000_000);
+    liveness.tokenShares().age(room(), metadata);
+
+    assertThat(spentAt(0.961)).isEmpty();
+    assertThat(spentAt(0.985)).containsExactlyInAnyOrder("one", "other");
+  }
+
+  @Test
+  void aTokenWithinItsQuotaIsRefusedOnlyWhenAllAre() {
+    addTokens(Token.Role.SENSOR, "main", "idle");
+    var aging = new Policy.Aging(150_000_000, List.of(), 3_600L);
+    metadata = metadata.withPolicies(Map.of("safety", new StoredPolicy(aging, "desk", 0, 0)));
+
+    take("main", 100_000_000);
+    assertThat(spentAt(0.98)).isEmpty();
+
+    take("main", 100_000_000);
+    assertThat(spentAt(0.98)).containsExactly("main");
+  }
+
+  @Test
   void whatATokenSentWhileThereWasPlentyOfRoomIsForgotten() {
     addTokens(Token.Role.SENSOR, "flood", "steady");
     take("steady", 10_000_000_000L);

@@ -61,6 +61,10 @@ public final class DiskRoom {
    * @param forestShare the same for the forest
    */
   public record LastRoom(double bytes, double leftBytes, double shardShare, double forestShare) {
+    double usedBytes() {
+      return bytes - leftBytes;
+    }
+
     double mostBytesOf(DiskCredit batches) {
       return (batches.bytes() + batches.links() * STORED_LINK_BYTES) * shardShare
           + batches.links() * LINK_BYTES * forestShare;
