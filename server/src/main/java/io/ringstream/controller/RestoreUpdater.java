@@ -63,25 +63,31 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
     }
   }
 
-  /** Unless none was ever saved, or a cut has dropped them all and none was saved since. */
+  /**
+   * Unless none was ever saved, or a cut has dropped them all and none was saved since. No cut
+   * undoes a restore, since the shards would take its pages for repeats.
+   */
   static boolean hasLinks(NextControllerState pendingState) {
     long[] ends = pendingState.positions();
     ClusterMetadata metadata = pendingState.metadata();
+    StoredRestore restore = metadata.restore();
+    boolean hasTakenPages = restore != null && restore.progress().step() != Restore.Step.PREPARING;
     return LongStream.of(ends).anyMatch(end -> end > 0)
-        && metadata.jobs().all().stream()
-            .noneMatch(
-                job ->
-                    job.state() instanceof JobRecord.Done done
-                        && done.dropped() > 0
-                        && done.kept() == 0
-                        && metadata.mutes(job.number()).isEmpty()
-                        && ShardPositions.hasReached(job.positions(), ends));
+        && (hasTakenPages
+            || metadata.jobs().all().stream()
+                .noneMatch(
+                    job ->
+                        job.state() instanceof JobRecord.Done done
+                            && done.dropped() > 0
+                            && done.kept() == 0
+                            && metadata.mutes(job.number()).isEmpty()
+                            && ShardPositions.hasReached(job.positions(), ends)));
   }
 
   static Refusal notFromThisBackup() {
     return new Refusal(
         Code.CONFLICT,
-        "This cluster has links, or a restore, that are not from this backup: use a new one. If it has only the links of a test, lift its holds and mutes, and drop them with \"ringstream cut --where true\".");
+        "This cluster has links, or a restore, that are not from this backup: use a new one. If it has only the links of a test, and no restore, lift its holds and mutes, and drop them with \"ringstream cut --where true\".");
   }
 
   static void begin(

@@ -150,6 +150,12 @@ class RestoreUpdaterTest {
             1, TestMetadata.founding(1).with(cut), ledger, List.of(), WatchState.EMPTY);
 
     assertThat(RestoreUpdater.hasLinks(new NextControllerState(tested))).isEqualTo(hasLinks);
+
+    start("trial", false);
+    advance(progress().at(Restore.Step.LINKS));
+    var afterATrial = new NextControllerState(tested);
+    afterATrial.revise(tested.metadata().withRestore(restore()));
+    assertThat(RestoreUpdater.hasLinks(afterATrial)).isEqualTo(saved > 0);
   }
 
   @Test

@@ -1,0 +1,7 @@
+# A second restore after a trial and a cut stopped all answers
+
+- **Found by:** an independent test of [the fix that lets a tested cluster be emptied](tested-cluster-refuses-every-restore.md). No release had the bug.
+- **How it showed:** A folder was restored, all links were cut, and the folder was restored again. The restore failed for missing links, and questions got 503 for good.
+- **Cause:** The shards still remembered the first restore's pages, and took the second's for repeats.
+- **Fix:** A cut makes a cluster fit for a restore only if it has never taken a restore's pages.
+- **Test:** `RestoreUpdaterTest.aClusterHasNoLinksOnceACutHasDroppedAllThatWereSaved`.
