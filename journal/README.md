@@ -238,7 +238,7 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [A small round goes through hubs](hubs.md) | Yes | Rivals, simulated, and in turns on 64 machines |
 | [A home holds a question's lookup until the round has ended](held-lookups.md) | Yes | Simulated |
 | [The homes sum a round's growths by set](summed-growths.md) | Yes | Simulated |
-| [Rows gather the questions of a crowded head](gathered-questions.md) | Yes | Simulated |
+| [Rows gather the questions of a crowded head](gathered-questions.md) | In part | Simulated |
 | [A cut beside a scan](cuts-beside-a-scan.md) | Yes | Single runs |
 | [What jobs cost in 0.4](jobs-0.4.md) | Yes | Alternating runs, at a 24th of the full size |
 | [Reading ahead in a shuffle](reading-ahead-in-a-shuffle.md) | Yes | Before and after, in a model |
@@ -274,3 +274,19 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [Since when, and how a group grew](when-and-history.md) | Yes | Tests, and single runs |
 | [The controller pulls the changes to groups from the builder's notes](changes.md) | Yes | Tests; cost before and after |
 | [An export is a build without a generation](exports.md) | Yes | Tests, and single runs |
+
+## The fixes of 0.4.1
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [Forests that cannot be trusted are built again](forests-that-cannot-be-trusted.md) | Yes | Tests |
+| [Aiming the simulation at undone rounds](aiming-at-undone-rounds.md) | Yes | Simulated |
+| [Each node has a window of questions at each head](question-windows.md) | Yes | Simulated; before and after on one machine |
+| [A ring earns its optional moves](move-budget.md) | Yes | Reasoned |
+| [Eras before bulk work](eras-before-bulk.md) | Yes | Before and after |
+| [A hold keeps what came after a change of names](holds-in-doubt.md) | Yes | Tests |
+| [A long watch matches sites as links are read](watches-at-many-sites.md) | Yes | Tests |
+| [Sharing the disks' last room among tokens](last-room.md) | Yes | Tests |
+| [A record has no link only if there is proof](proof-of-no-link.md) | Yes | Tests |
+| [Records that their bytes do not settle](ambiguous-records.md) | Yes | Reasoned |
+| [The independent tests for 0.4.1, and what its fixes cost](checks-0.4.1.md) | Yes | Tests; before and after |

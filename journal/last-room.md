@@ -14,6 +14,8 @@
 **The rule** is the dynamic threshold that the gateway uses for its memory. The last room begins at 80%, and is two margins at least. A token is refused while it has taken as much of it as is left.
 What it has taken is its part of the links and bytes since then, times the room that is used or promised. It is never more than its own links could need, so a small token is not blamed for another program's files, or for a flood that an earlier controller counted.
 
+Room that the counted links cannot have taken is left out, and so is a token that has lately sent less than its aging quota. [The first version lacked both](bugs/honest-tokens-were-refused-for-room-that-they-never-took.md).
+
 **What it costs.** A report carries two numbers for each token that has sent since the last, and a leader makes one more map update for each batch. That was not measured.
 Where one sensor token sends nearly everything and a second exists, the first now stops at about 90% of a large disk, and not at 99%.
 

@@ -46,6 +46,10 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A leaving replica had the only copy of some links, and would not lend them in a new epoch](leaver-with-the-only-copy-lends-nothing-in-a-new-epoch.md)
 - [A discarded replica took the only files of producers with it](a-discarded-replica-takes-the-only-files-of-producers-with-it.md)
 - [The controller did not hear a head that took over between two watermarks](a-new-head-waits-for-a-stage-in-a-full-ring.md)
+- [An accepted gap kept a deposed leader's batch](a-gap-kept-a-deposed-leaders-batch.md)
+- [A node was drained before its replacement was up](a-node-was-drained-before-its-replacement-was-up.md)
+- [A follower that had only a snapshot counted as a copy](a-snapshot-counted-as-a-copy.md)
+- [No gap was offered for links that the last replica had yet to fetch](no-gap-was-offered-for-unfetched-links.md)
 
 ## Older and copied disks
 
@@ -79,6 +83,9 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [`trust-disk = true` accepted an overwritten folder at its second start](trust-disk-accepts-an-overwritten-folder-at-its-second-start.md)
 - [A client that had seen more was served by older disks](client-that-saw-more-is-served-by-older-disks.md)
 - [The status offered `despite-loss` while a running member had everything](status-offers-despite-loss-while-a-member-has-everything.md)
+- [A code that was given for `trust-disk = true` accepted a loss too](a-code-for-true-accepted-a-loss.md)
+- [A peer passed on a lost job together with new members](a-peer-passed-on-a-lost-job-with-new-members.md)
+- [A majority of empty disks stopped the controller for good](empty-disks-stopped-the-controller-for-good.md)
 
 ## Damage, syncs and power cuts
 
@@ -114,6 +121,9 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [`nodes drain` gave up while the syncs of two nodes failed](drain-fails-under-failing-syncs.md)
 - [A node that restarted often never scrubbed](node-that-restarts-often-never-scrubs.md)
 - [A lost sector that held exactly an old log's last entries went unnoticed](lost-sector-with-the-last-entry-of-an-old-log.md)
+- [A bad sector in a log's small file stopped every start](a-bad-sector-in-a-logs-small-file-stopped-every-start.md)
+- [Accepting a hole gave up the sound rest of its segment](accepting-a-hole-gave-up-sound-links.md)
+- [One failed read condemned a file of alerts or of producers](one-failed-read-condemned-a-file.md)
 
 ## Full disks
 
@@ -134,6 +144,9 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [The stages in the ring can outgrow the margin of a small disk](stages-outgrow-the-margin-of-a-small-disk.md)
 - [A gap that no replica could fill stopped the purge and the scrub](gap-that-nobody-can-fill-stops-purge-and-scrub.md)
 - [A damaged segment kept its room after it had been replaced](replaced-damaged-segment-keeps-its-room.md)
+- [Alerts filled every disk, and stopped two nodes of three](alerts-fill-every-disk.md)
+- [Honest tokens were refused for room that they had never taken](honest-tokens-were-refused-for-room-that-they-never-took.md)
+- [One sensor token filled the disks, and stopped all other senders](one-token-fills-the-disks-for-all.md)
 
 ## Slow and sick nodes, and the ring
 
@@ -166,6 +179,16 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A node that lost many packets was not marked as slow](node-that-loses-many-packets-is-not-marked-slow.md)
 - [A network that is narrow everywhere costs the ring its era (open)](narrow-network-costs-the-ring-its-era.md)
 - [A quiet producer is refused behind a narrow head (open)](a-quiet-producer-is-refused-behind-a-narrow-head.md)
+- [A cut's copying held up the eras, and so stopped answers and ingest](a-cuts-copying-holds-up-the-eras.md)
+- [A feeder kept the names of rounds that a takeover had undone](a-feeder-keeps-the-names-of-undone-rounds.md)
+- [A forest that contradicted itself went on answering](a-forest-that-contradicts-itself-goes-on-answering.md)
+- [A leader whose log hung stayed during a change of members](a-hung-leader-stayed-during-a-change-of-members.md)
+- [A pile of questions stops all answers](a-pile-of-questions-stops-all-answers.md)
+- [A pile of requests for the status holds up the controller](a-pile-of-status-requests-holds-up-the-controller.md)
+- [An early election was repeated without a pre-vote](an-early-election-was-repeated-without-a-pre-vote.md)
+- [An election never ended on a slow disk](an-election-never-ended-on-a-slow-disk.md)
+- [One large batch makes a large cluster's ring start again and again](one-large-batch-restarts-the-ring.md)
+- [Questions topple each new head](questions-topple-each-new-head.md)
 
 ## Cuts, holds, mutes and taggings
 
@@ -211,6 +234,15 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A hold on a range of names missed a renaming](a-hold-on-a-range-of-names-misses-a-renaming.md)
 - [A cut dropped links that were tagged while it ran, if a hold misspelled their tag](a-misspelled-hold-and-a-later-tagging-lose-links.md)
 - [A small build on a large cluster waits for round trips (open)](small-build-on-a-large-cluster-waits-for-round-trips.md)
+- [A hold on `time` alone lost links that had just arrived](a-hold-on-time-alone-loses-new-links.md)
+- [A misspelled branch of a regular expression spared no tag](a-misspelled-branch-of-a-pattern-spares-no-tag.md)
+- [A second tagging made a cut drop what it had spared for a cancelled one](a-second-tagging-makes-a-cut-drop-more.md)
+- [Balancing moved a build's partitions, and sent the cut back to its reading](balancing-sends-a-cut-back-to-its-reading.md)
+- [Cuts dropped held links that were renamed in ways which the guard had not modelled](cuts-drop-held-links-that-were-renamed-in-unmodelled-ways.md)
+- [A schedule that dropped nothing kept a long dry run from ever ending](cuts-that-drop-nothing-starve-a-dry-run.md)
+- [Nothing warned of a mute or a view that missed a request's site](no-warning-of-a-mute-that-misses-a-requests-site.md)
+- [One sensor's site stopped every cut](one-sensors-site-stops-every-cut.md)
+- [Three ways around a hold's doubt](three-ways-around-a-holds-doubt.md)
 
 ## Late changes
 
@@ -269,6 +301,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A node without room for a replica turns aging off](node-without-room-turns-aging-off.md)
 - [Aging refused a steady token whose quota fitted](aging-refuses-a-steady-token.md)
 - [A flood that outran aging's count stopped steady senders](fast-flood-stops-steady-senders.md)
+- [Aging deleted links within the quota if a flood was cut, and retired, while it counted](aging-deletes-links-within-the-quota-after-a-forgotten-cut.md)
 
 ## Clocks and time zones
 
@@ -367,6 +400,16 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A copy of a cluster could replace the manifest of the original's backup](copy-replaces-the-originals-manifest.md)
 - [A restore before the finalize barred the way back](restore-before-the-finalize-bars-the-way-back.md)
 - [A retention hold that was restored from a backup of 0.3 ignored when links arrived](a-restored-retention-hold-ignores-arrival.md)
+- [A second restore after a trial and a cut stopped all answers](a-second-restore-after-a-cut-stopped-all-answers.md)
+- [The command of 0.3.1 made a backup whose watches could not be restored](command-of-031-backs-up-watches-without-their-new-fields.md)
+- [A comment in a hold or a view spoiled its restore](comment-in-a-hold-or-view-spoils-its-restore.md)
+- [Before the finalize, a copy of a cluster deleted the original's backup](copy-deletes-the-originals-backup-before-the-finalize.md)
+- [The first restored watches took the others' room](first-restored-watches-take-the-others-room.md)
+- [One refused watch ended a restore](one-refused-watch-ends-a-restore.md)
+- [A restore did not ask for the sites of old tokens](restore-does-not-ask-for-old-tokens-sites.md)
+- [A restore forgot the sites that senders had stated](restore-forgets-the-sites-that-senders-stated.md)
+- [A restored cluster joined the accounts of two domains with one short name](restore-forgets-who-named-a-realm.md)
+- [A cluster that had passed the guide's test refused every restore](tested-cluster-refuses-every-restore.md)
 
 ## Upgrades
 
@@ -430,6 +473,15 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A failed view was not built again when another was dropped](failed-view-is-not-built-again-when-another-is-dropped.md)
 - [A large page of members ended early on a slow network](large-page-ends-early-on-a-slow-network.md)
 - [A search with many names to verify never became complete](search-never-completes-with-many-names-to-verify.md)
+- [A mirror kept the links that were given up with `accept-gap`](a-mirror-keeps-links-that-were-given-up.md)
+- [After a restore, a reader of changes passed over merges in silence](a-reader-of-changes-is-silent-after-a-restore.md)
+- [A search for an address at a site found nothing, and suggested nothing](a-search-for-an-address-at-a-site-suggests-nothing.md)
+- [An export without entities had no file](an-empty-export-has-no-file.md)
+- [An export to a store that refused its files ran for ever](an-export-that-may-not-write-never-ends.md)
+- [An export under a used id was done, though its folder was gone](an-export-under-a-used-id-writes-nothing.md)
+- [DuckDB misread a CSV export whose first quoted name came late](duckdb-misreads-a-csv-export.md)
+- [Links with many tags stopped every reader of changes, and the export of a tree](many-tags-stop-changes-and-trees.md)
+- [Only the nodes' own user could read an export in a shared folder](only-the-nodes-user-can-read-an-export.md)
 
 ## Watches and alerts
 
@@ -480,6 +532,15 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A restored watch loses followed names when it is set again](a-restored-watch-loses-followed-names-when-it-is-set-again.md)
 - [A wider pattern repeated the alerts of a watch with targets](a-wider-pattern-repeats-the-alerts-of-a-watch-with-targets.md)
 - [A restored watch posted nothing, and the status did not say so](restored-watch-posts-nothing-in-silence.md)
+- [A cut before the finalize lost a pattern's alerts](a-cut-before-the-finalize-loses-a-patterns-alerts.md)
+- [A cut passed a watch on groups after 2.5 s](a-cut-passes-a-watch-on-groups-after-two-seconds.md)
+- [A feed's domain whose label begins with an underscore was left out](a-feeds-domain-with-an-underscore-is-left-out.md)
+- [A replaced watch with targets alerted twice](a-replaced-watch-with-targets-alerts-twice.md)
+- [Removing a watch on a group, or a cut, lost the alert that was waiting](a-resting-watch-loses-its-waiting-alert.md)
+- [A watch on the group of `account:root` never alerted](a-watch-on-the-group-of-root-never-alerts.md)
+- [Following sites stopped or killed the controller](following-sites-stops-or-kills-the-controller.md)
+- [One watch with a long `follows` list killed the node that took it](long-follows-list-kills-a-node.md)
+- [Watches missed renamed machines, accounts and addresses](watches-miss-renamed-machines-accounts-and-addresses.md)
 
 ## Access and the audit log
 
@@ -549,6 +610,8 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [Mappings within their limits took every node's heap](mappings-within-their-limits-take-every-nodes-heap.md)
 - [The shares of a node's heap added up to more than the heap](shares-add-up-to-more-than-the-heap.md)
 - [A large batch never fitted into queues whose limit was lowered](large-batch-never-fits-a-lowered-queue.md)
+- [A few unread replies of the bulk API killed a node](unread-bulk-replies-kill-a-node.md)
+- [Unread refusals of a token with a rate killed a node](unread-refusals-kill-a-node.md)
 
 ## Log formats and names
 
@@ -592,6 +655,20 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A refused batch kept a realm's short name reserved](refused-batch-keeps-a-realm-reserved.md)
 - [A whole logon of ECS was replaced by its `event.original`](parsed-logon-is-replaced-by-its-original-line.md)
 - [Records with a local time were acknowledged and dropped, unless a mapping read them](local-times-are-dropped-outside-mappings.md)
+- [A domain account became local at a server named after the company](a-domain-account-becomes-local.md)
+- [A guess came before the default format, and its records got success without a link](a-guess-beats-the-default-format.md)
+- [A local account had two names](a-local-account-has-two-names.md)
+- [A mapping took an address that it could not read for a missing one](a-mapping-takes-a-bad-address-for-a-missing-one.md)
+- [A neighbouring zone's abbreviation was read as the stated zone](a-neighbouring-zone-is-read-as-the-stated-one.md)
+- [Zeek's remote call without a pipe was skipped in silence](a-remote-call-without-a-pipe-is-skipped.md)
+- [A service account was a host in Windows' logs and an account in Zeek's](a-service-account-has-two-names.md)
+- [A stated realm was ignored if the machine's name had its first label](a-stated-realm-is-ignored.md)
+- [A stated zone overrode the zone that the record gave](a-stated-zone-overrides-the-records-own.md)
+- [Flow rows in the default layout were read by another stated layout of 14 columns](default-flow-rows-are-read-by-another-layout.md)
+- [A table's `root`, and Windows' `..localmachine`, joined all their machines](local-names-that-joined-strangers.md)
+- [One log's header cost other logs their rows, if the events named no file](one-logs-header-costs-other-logs-their-rows.md)
+- [Two machines with one short name shared their local accounts](two-machines-share-their-local-administrator.md)
+- [Zeek's rows under stated columns got success and gave no link](zeeks-rows-under-stated-columns-give-no-link.md)
 
 ## Tables and edge lists
 
@@ -638,6 +715,8 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [CSV skipped short names, and rows with a cell of several lines, that 0.3.0 saved](csv-skips-short-names-and-cells-that-030-saved.md)
 - [`send` saved the title of an edge list, and half of a line whose writer it could not see](send-saves-a-title-or-half-a-line.md)
 - [A quote in a row that lacks a name hid other rows of a table with tabs](quote-in-a-row-without-a-name-hides-rows.md)
+- [A node that woke from a pause saved tables under the old assets, site and zone](a-woken-node-saves-tables-under-old-settings.md)
+- [A table's row or a link with a local time was skipped, and did not wait for its zone](local-times-in-tables-do-not-wait.md)
 
 ## The command line
 
@@ -669,6 +748,8 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [`send` of a file that was truncated meanwhile saved half a name and exited with 0](send-of-a-file-that-is-truncated-meanwhile-invents-a-link.md)
 - [`init --add` gave a new node the last node's zone](init-add-copies-the-zone.md)
 - [`send` lost records of a tar archive, and all of a folder of symbolic links](send-loses-records-of-a-tar-archive-or-a-folder-of-links.md)
+- [`check` called a folder sound though a view's forest was damaged](check-skips-the-forests-of-views.md)
+- [A held command sent its old body again, and undid a newer change](held-command-sends-its-old-body-again.md)
 
 ## Following a log
 
@@ -733,6 +814,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [`send --follow` lost whole rotations when a signal stopped it](follow-loses-whole-rotations-at-sigterm.md)
 - [`send --follow` took its own state for a missed rotation](follow-takes-its-own-state-for-a-rotation.md)
 - [A frozen `send --follow` missed a rotation in silence](frozen-follow-misses-a-rotation.md)
+- [`send --follow` skipped a rotation of a log whose name is a number](follow-skips-a-rotation-of-a-numbered-log.md)
 
 ## Kafka
 
@@ -769,6 +851,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [`kafka` lost a message if the reply that named it as unreadable was lost](kafka-loses-a-message-with-the-reply-that-names-it.md)
 - [`kafka` never got past a message that only the cluster could not read](kafka-never-passes-a-message-that-only-the-cluster-refuses.md)
 - [`kafka` made dead letters of good messages after a tombstone](kafka-makes-good-messages-dead-letters-after-a-tombstone.md)
+- [`kafka` stopped for good at one forbidden sensor, if its token stated the zone](kafka-stops-at-a-forbidden-sensor.md)
 
 ## Shippers and agents
 
@@ -791,6 +874,10 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A mapping got no link from the fields that Filebeat had decoded](own-mapping-loses-filebeats-decoded-documents.md)
 - [rsyslog lost the rotations that it fell behind](rsyslog-loses-the-rotations-that-it-falls-behind.md)
 - [Splunk's route acknowledged an event of an unknown format](an-event-of-an-unknown-format-is-acknowledged.md)
+- [A shipper's own `host` cost Zeek's HTTP records their links in silence](a-shippers-host-replaces-zeeks-server-name.md)
+- [A Windows logon got its collector's time](a-windows-logon-gets-its-collectors-time.md)
+- [One record of Zeek's, or one cut row, stopped a collector](one-zeek-record-stops-a-collector.md)
+- [syslog-ng lost the bulk items that waited for a fact, and rsyslog the batches that got 403](syslog-ng-loses-items-that-wait.md)
 
 ## The Java and Python clients
 
@@ -825,6 +912,9 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A `Refusal` in a worker hung Python's pool](python-refusal-in-a-worker-process-hangs-the-pool.md)
 - [Python's `send` dropped times that were not called `time`](python-frame-with-a-timestamp-column-gets-the-time-of-arrival.md)
 - [Python's `send` still ignored times under other names](python-send-still-drops-times-under-other-names.md)
+- [Python's `send` dropped times that were text under an unknown title](python-drops-times-that-are-text.md)
+- [Python set a watch on the group of a name without a prefix, and did not warn](python-watches-the-group-of-a-bare-name-in-silence.md)
+- [The Java client forgot the watermark of an export](the-java-client-forgets-an-exports-watermark.md)
 
 ## The console
 
@@ -868,6 +958,10 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [The console breaks names in the middle of a word](console-breaks-names-inside-words.md)
 - [The console missed a user who is named like a domain](console-misses-a-user-who-is-named-like-a-domain.md)
 - [The console took a list of tags for one tag](console-takes-a-list-of-tags-for-one.md)
+- [The console called names in mixed case "not seen"](console-calls-names-in-mixed-case-not-seen.md)
+- [A pasted network gave a hit that was not pasted](console-finds-the-first-address-of-a-pasted-network.md)
+- [The page of merges hid rows in silence](console-hides-merges-in-silence.md)
+- [An alert of a watch in a view opened the group of all links](console-opens-an-alert-outside-its-view.md)
 
 ## Tests and tools
 
