@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No cut drops a link that would have been kept under the names from when its hold was set. */
 class HeldThroughRenamingsTest extends RenamingFixture {
@@ -153,6 +155,26 @@ class HeldThroughRenamingsTest extends RenamingFixture {
     assertThat(isDropped(send(OTHER, nowMillis()).getFirst())).isFalse();
     sender = new Sender("other", Map.of());
     assertThat(isDropped(send(OTHER, nowMillis()).getFirst())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No setting changes, so the hold is not put in doubt",
+      withExceptions = KnownBug.class)
+  void aHoldKeepsTheLinksOfASensorThatMovesToATokenWhichWasInUse() {
+    var held = new Log(BodyFormat.CSV, OTHER.body().replace("10.0.0.9", "10.0.0.5"));
+    createSensor("branch", "oslo");
+    calendarAheadMillis += HOUR;
+    var request = new SetHold("h", KEEP, 1, ROOT, nowMillis());
+    decide(state -> watches.renamings().holds().requireNewNames(state, request));
+    hold(KEEP, ROOT);
+    assertThat(isDropped(send(held, nowMillis()).getFirst())).isFalse();
+
+    sender = new Sender("branch", Map.of());
+    Link moved = send(held, nowMillis()).getFirst();
+
+    assertThat(moved.src()).isEqualTo("host:oslo/10.0.0.5");
+    KnownBug.showsIn(() -> assertThat(isDropped(moved)).isFalse());
   }
 
   @Test

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.ingest.Renamings;
@@ -362,6 +366,34 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
 
     if (isRefused) {
       assertThatThrownBy(check::run).hasMessageContainingAll(" becomes ", "Write both names");
+    } else {
+      assertThatCode(check::run).doesNotThrowAnyException();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true;  !('host:10.0.0.7' in [src, dst])
+          true;  kind == 'dns' && src != 'host:10.0.0.7'
+          false; ![src, dst].exists(e, e in ['host:10.0.0.7', 'host:db1.corp.example'])
+          false; src != 'host:10.0.0.8'
+          false; src == 'host:10.0.0.7'
+          """)
+  void scheduleThatSparesANameThatLogsNoLongerGiveIsRefused(boolean isRefused, String drop) {
+    rename(assets(DB1));
+    var request = new SetPolicy("p", new Policy.Schedule(drop, 60), ADMIN, 0);
+    var pendingState = new NextControllerState(rounds.state());
+    Runnable check = () -> watches.renamings().holds().requireNewNames(pendingState, request);
+
+    if (isRefused) {
+      assertThatThrownBy(check::run)
+          .hasMessageContaining("the policy p (host:10.0.0.7 becomes host:db1.corp.example)")
+          .isInstanceOfSatisfying(
+              Refusal.class, it -> assertThat(it.code()).isEqualTo(Code.CONFLICT));
     } else {
       assertThatCode(check::run).doesNotThrowAnyException();
     }

@@ -167,6 +167,27 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A refresh waits only 2.5 s for a watch on groups",
+      withExceptions = KnownBug.class)
+  void aRefreshWaitsForTheLastCheckOfAWatchOnGroups() {
+    endBuild(false);
+    var lists = WatchLists.onGroups(new GroupRule(null, 0, 5), "v");
+    assertThat(
+            await(watches.put(new PutWatch("large", lists, null, null, null, null, null, ADMIN))))
+        .isCompleted();
+    decide(state -> ViewUpdater.refresh(state, new RefreshView("v", "true", selection(60_000))));
+    runFor(1_000);
+
+    endBuild(false);
+
+    KnownBug.showsIn(
+        () ->
+            assertThat(rounds.state().audit())
+                .noneMatch(it -> it.action().equals("watches.passed")));
+  }
+
+  @Test
   void abandoningTheAlertsLetsTheCutGoAheadAndIsAudited() {
     endBuild(true);
     orderCut();

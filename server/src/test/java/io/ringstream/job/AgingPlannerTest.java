@@ -2,6 +2,7 @@ package io.ringstream.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Policy;
 import io.ringstream.job.AgingPlanner.Standing;
 import io.ringstream.metadata.ClockJumps;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota of 1,000 links, or 50 for the token "small", and a retention of a week. */
 class AgingPlannerTest {
@@ -73,6 +75,19 @@ class AgingPlannerTest {
     assertThat(standing("office").borderSecond()).isEqualTo(RETENTION_START);
     assertThat(standing("office").going()).isEqualTo(93 * 5);
     assertThat(standing("office").isWellOver()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A flood counts against its token's quota like real links",
+      withExceptions = KnownBug.class)
+  void aFloodCostsItsOwnTokenNoRealLink() {
+    sendDaily("office", 100, 5);
+    assertThat(standing("office").going()).isZero();
+
+    send("office", NOW, 1_000_000);
+
+    KnownBug.showsIn(() -> assertThat(standing("office").going()).isZero());
   }
 
   @Test

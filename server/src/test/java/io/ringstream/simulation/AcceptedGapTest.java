@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.ringstream.KnownBug;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
@@ -19,6 +20,7 @@ import io.ringstream.model.Batch;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
@@ -38,6 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /**
@@ -262,6 +265,94 @@ class AcceptedGapTest {
 
     assertThat(late).isNotEmpty();
     assertCounts(late.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard reports where only its last eight terms began",
+      withExceptions = KnownBug.class)
+  void norDoesItAfterMoreThanEightChangesOfLeader() {
+    List<Integer> late = acceptAGapBehindACutAfterChangesOfLeader(10);
+
+    List<Integer> missing = absent().stream().filter(late::contains).toList();
+    KnownBug.showsIn(() -> assertThat(missing).isEmpty());
+  }
+
+  @Test
+  void norDoesItAfterAFewChangesOfLeader() {
+    assertCounts(acceptAGapBehindACutAfterChangesOfLeader(4).size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A lost batch that is sent again counts as new links",
+      withExceptions = KnownBug.class)
+  void aBatchThatIsSentAgainBringsBackNoLinkThatACutHadDropped() {
+    start(1, false);
+    loseTwoDisks(
+        false,
+        gateway,
+        () -> {
+          IntStream.range(BEFORE, ALL).forEach(this::save);
+          ask(node -> node.jobs().place(Job.Kind.CUT, "all", "true", null, ADMIN));
+          world.runFor(20 * SECOND);
+          assertCounts(0);
+        });
+    accept(awaitOffer().group(3));
+    assertCounts(0);
+
+    IntStream.range(0, ALL).forEach(this::save);
+
+    long links = ask(node -> node.questions().summary(Freshness.FRESH)).links();
+    KnownBug.showsIn(() -> assertThat(links).isZero());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gap is final only once its shard has a leader",
+      withExceptions = KnownBug.class)
+  void aDiskThatReturnsAtOnceBringsNoLostLinkBack() {
+    start(1, false);
+    loseTwoDisks(false);
+    accept(awaitOffer().group(3));
+
+    for (Host host : firstTwo) {
+      host.kill(true);
+      host.disk().rollBack();
+      host.start();
+    }
+    awaitHealth();
+
+    List<Integer> lost = absent();
+    KnownBug.showsIn(() -> assertThat(lost).isNotEmpty());
+  }
+
+  /** Returns the leaves that were saved after the cut, and sent again after the gap. */
+  private List<Integer> acceptAGapBehindACutAfterChangesOfLeader(int changes) {
+    start(1, true);
+    var late = new ArrayList<Integer>();
+    loseTwoDisks(
+        false,
+        third,
+        () -> {
+          IntStream.range(BEFORE, ALL - 20).forEach(this::save);
+          late.addAll(absent());
+          LogGroup group = fleet.group(shard, RecoveryEpoch.FIRST, List.of());
+          for (int change = 1; change <= changes; change++) {
+            int successor = firstTwo.get(change % 2).id();
+            assertThat(world.runUntil(() -> group.handOver(successor), SECOND)).isTrue();
+            // So many that some go to this shard.
+            IntStream.range(ALL + 20 * change, ALL + 20 * (change + 1)).forEach(this::save);
+          }
+          ask(node -> node.jobs().place(Job.Kind.CUT, "all", "true", null, ADMIN));
+          world.runFor(20 * SECOND);
+          late.forEach(this::save);
+          assertCounts(late.size());
+        });
+    accept(awaitOffer().group(3));
+    late.forEach(this::save);
+    assertThat(late).isNotEmpty();
+    return late;
   }
 
   private void loseTwoDisksWhileTheThirdFetches() {

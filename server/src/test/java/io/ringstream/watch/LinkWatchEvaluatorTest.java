@@ -3,6 +3,7 @@ package io.ringstream.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Alert;
 import io.ringstream.metadata.ShardGap;
 import io.ringstream.metadata.ShardPositions;
@@ -14,10 +15,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard, of whose links only one end matters, and which reads ten of them for each request. */
 class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
@@ -281,6 +285,28 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
 
     assertThat(state.watches().get("w").lists().a().contains("c2.bad.example")).isTrue();
     assertThat(state.watches().get("w").summary(null, false).limited()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An owner's patterns find at most 12,500 entities",
+      withExceptions = KnownBug.class)
+  void aPatternFindsAnEntityHoweverManyItHasFoundBefore() {
+    put("w", withTargets());
+    var found =
+        IntStream.range(1, 12_500)
+            .mapToObj(it -> Map.entry("*.bad.example", it + ".bad.example"))
+            .toList();
+    commit(List.of(new WatchLogRecord.Followed("w", FollowedNames.of(found))));
+    save(List.of("c1.bad.example"));
+    loop.runFor(10_000);
+    assertThat(state.watches().get("w").lists().followed().added()).hasSize(12_500);
+
+    save(List.of("c2.bad.example"));
+    loop.runFor(10_000);
+
+    PackedNameList names = state.watches().get("w").lists().a();
+    KnownBug.showsIn(() -> assertThat(names.contains("c2.bad.example")).isTrue());
   }
 
   @Test

@@ -111,6 +111,22 @@ class SignInTest extends GatewayFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The subject of a refresh's ID token is not compared",
+      withExceptions = KnownBug.class)
+  void anIdTokenOfAnotherSubjectConfirmsNoSession() throws Exception {
+    signInWithARefreshToken();
+    pass(59);
+    assertThat(people()).hasSize(1);
+
+    claims.put("sub", "8");
+    checkSessionsWith(refreshWith(signedBy(key)));
+    pass(1);
+
+    KnownBug.showsIn(() -> assertThat(people()).isEmpty());
+  }
+
+  @Test
   void aSessionEndsWithItsAccountAtAProviderThatOnlySignsIn() throws Exception {
     assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
 

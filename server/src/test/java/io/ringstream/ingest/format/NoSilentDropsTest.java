@@ -211,6 +211,33 @@ class NoSilentDropsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It passes for Zeek's known_hosts.log, and is skipped",
+      withExceptions = KnownBug.class)
+  void anotherProgramsRecordWithAnAddressInHostWaitsForAFormat() {
+    String event = json("{'ts':1767225600,'host':'10.0.0.1','who':'ann'}");
+
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(() -> collect(Map.of(), event))
+                .hasMessageContaining("--default-format"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing else in the record names the shipper",
+      withExceptions = KnownBug.class)
+  void aShippersNameInHostDoesNotBecomeTheServer() {
+    String http =
+        json(
+            "{'ts':1767225600,'_path':'http','id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2','uri':'/','host':'ids1'}");
+
+    ParsedBody body = collect(Map.of(), http);
+
+    KnownBug.showsIn(() -> assertThat(pairs(body)).noneMatch(it -> it.endsWith(":ids1")));
+  }
+
+  @Test
   void aFlowRowGetsTheOneLayoutThatItsValuesFit() {
     String other =
         "default;version,vpc-id,interface-id,srcaddr,dstaddr,srcport,dstport,protocol,start,end,bytes,flow-direction,action,log-status";

@@ -111,6 +111,19 @@ class OneNameTest {
         () -> assertThat(List.of(inZeek, inCef)).containsOnly("account:ann@srv01.mill.example"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The device passes for the machine of local accounts",
+      withExceptions = KnownBug.class)
+  void aCefDeviceThatIsNamedAfterTheCompanyOwnsNoAccount() {
+    String keys = "dntdom=ACME dst=10.0.0.2 dvchost=";
+    assertThat(accountInCef("Any", keys + "vpn.example.net")).isEqualTo("account:ann@acme");
+
+    String account = accountInCef("Any", keys + "acme.example.net");
+
+    KnownBug.showsIn(() -> assertThat(account).isEqualTo("account:ann@acme"));
+  }
+
   private static String accountInCef(String vendor, String keys) {
     String record =
         "CEF:0|%s|b|1|1|login|1|rt=1767225600000 src=10.0.0.1 duser=ann outcome=success %s"
@@ -199,6 +212,25 @@ class OneNameTest {
     String account = account(BodyFormat.ZEEK, naming("ad.two.example", 4), "ann", "CORP", "db1");
 
     KnownBug.showsIn(() -> assertThat(account).isNotEqualTo("account:ann@corp"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "No record says how large its subnet is", withExceptions = KnownBug.class)
+  void aBroadcastToASubnetJoinsNobody() {
+    assertThat(joinsOfBroadcast(137)).isEmpty();
+
+    List<String> joins = joinsOfBroadcast(17_500);
+
+    KnownBug.showsIn(() -> assertThat(joins).isEmpty());
+  }
+
+  private static List<String> joinsOfBroadcast(int port) {
+    String record =
+        "CEF:0|a|b|1|1|x|1|rt=1767225600000 src=10.0.0.1 dst=10.0.0.255 proto=udp dpt=" + port;
+    return links(read(named(as(BodyFormat.CEF), naming("", 4)), record)).stream()
+        .filter(link -> !link.src().equals(link.dst()))
+        .map(link -> link.src() + " " + link.dst())
+        .toList();
   }
 
   private static Naming naming(String statedRealm, int level) {

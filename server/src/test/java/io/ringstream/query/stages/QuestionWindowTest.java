@@ -48,6 +48,19 @@ class QuestionWindowTest {
   }
 
   @Test
+  void aPromptRefusalForAWatermarkThatIsYetToComeLeavesTheWindowAlone() {
+    pile(1_000);
+    answerAllAfter(10, 0);
+    answerAllAfter(10, 0);
+    assertThat(atHead).hasSize(4 * LEAST);
+
+    loop.runFor(LATE_MILLIS);
+    endAll(reply -> reply.completeExceptionally(new Refusal(Code.RING_BEHIND, "behind")));
+
+    assertThat(atHead).hasSize(4 * LEAST);
+  }
+
+  @Test
   void anAnswerThatWaitedForItsLinksIsNotLate() {
     pile(1_000);
     answerAllAfter(2_000, 1_100);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's leader with a real state machine. The test plays its log and the controller. */
 class ShardLeaderTest {
@@ -185,6 +187,31 @@ class ShardLeaderTest {
     assertThat(peers.waiting(ReportShardProgress.class))
         .singleElement()
         .matches(report -> report.incomplete() == null);
+  }
+
+  /** Only a leader keeps its log for a stalled replica, so the next one may have trimmed it. */
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot ends the wait, though it has no links",
+      withExceptions = KnownBug.class)
+  void aNewLeaderWaitsForAStalledReplicaThatItCouldSendOnlyASnapshot() {
+    commitWithoutFollower2("a");
+    leader.end();
+    beginTerm();
+    log.catchUp(1);
+    var retry = save("a", 2);
+    loop.runFor(100);
+    assertThat(peers.waiting(ReportShardProgress.class)).isEmpty();
+
+    log.setIncomplete(List.of(2));
+    log.catchUp(2);
+    loop.runFor(100);
+    if (!peers.waiting(ReportShardProgress.class).isEmpty()) {
+      cover(new WatermarkRange(0, 2, 7));
+    }
+
+    assertThat(retry.isCompletedExceptionally()).isFalse();
+    KnownBug.showsIn(() -> assertThat(retry).isNotDone());
   }
 
   @Test
