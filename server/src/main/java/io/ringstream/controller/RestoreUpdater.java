@@ -54,7 +54,10 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
         known == null
             || (known.request().source().isSent() && known.progress().step() != Restore.Step.LINKS)
             || (known.progress().failed() && known.progress().step() == Restore.Step.PREPARING);
-    if (known != null && isSameBackup && (wanted.options().resume() || !mayBeginAnew)) {
+    if (known != null && known.state() == Restore.State.DONE && isEmptiedByACut(pendingState)) {
+      // A repeat would report links that are gone.
+      throw notFromThisBackup();
+    } else if (known != null && isSameBackup && (wanted.options().resume() || !mayBeginAnew)) {
       resume(pendingState, known, wanted);
     } else if (!mayBeginAnew || hasLinks(pendingState)) {
       throw notFromThisBackup();
@@ -68,20 +71,22 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
    * undoes a restore, since the shards would take its pages for repeats.
    */
   static boolean hasLinks(NextControllerState pendingState) {
-    long[] ends = pendingState.positions();
-    ClusterMetadata metadata = pendingState.metadata();
-    StoredRestore restore = metadata.restore();
+    StoredRestore restore = pendingState.metadata().restore();
     boolean hasTakenPages = restore != null && restore.progress().step() != Restore.Step.PREPARING;
-    return LongStream.of(ends).anyMatch(end -> end > 0)
-        && (hasTakenPages
-            || metadata.jobs().all().stream()
-                .noneMatch(
-                    job ->
-                        job.state() instanceof JobRecord.Done done
-                            && done.dropped() > 0
-                            && done.kept() == 0
-                            && metadata.mutes(job.number()).isEmpty()
-                            && ShardPositions.hasReached(job.positions(), ends)));
+    return LongStream.of(pendingState.positions()).anyMatch(end -> end > 0)
+        && (hasTakenPages || !isEmptiedByACut(pendingState));
+  }
+
+  private static boolean isEmptiedByACut(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    return metadata.jobs().all().stream()
+        .anyMatch(
+            job ->
+                job.state() instanceof JobRecord.Done done
+                    && done.dropped() > 0
+                    && done.kept() == 0
+                    && metadata.mutes(job.number()).isEmpty()
+                    && ShardPositions.hasReached(job.positions(), pendingState.positions()));
   }
 
   static Refusal notFromThisBackup() {

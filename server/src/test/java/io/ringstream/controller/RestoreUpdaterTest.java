@@ -159,6 +159,21 @@ class RestoreUpdaterTest {
   }
 
   @Test
+  void aRestoreWhoseLinksWereAllCutIsNotReportedAsDoneAgain() {
+    start("monday", false);
+    advance(progress().at(Restore.Step.FINISHED));
+    start("monday", false);
+
+    var done = new JobRecord.Done(5, 500, 0, true);
+    state.revise(
+        state
+            .metadata()
+            .with(new JobRecord(1, TestMetadata.largeCut(1), 4, new long[] {500}, done)));
+
+    assertThatThrownBy(() -> start("monday", false)).hasMessageContaining("use a new one");
+  }
+
+  @Test
   void resumingAFinishedRestoreForgetsOnlyTheNotesOfTheStepThatItRepeats() {
     start("monday", false);
     advance(
