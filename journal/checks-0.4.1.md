@@ -18,8 +18,9 @@ Each test was made on real nodes by somebody who had not written the code. All s
 | Holds, aging, exports, resting alerts | Confirmations, restores and cursors, on single nodes. Aging was only read. | [Three ways around a hold's doubt](bugs/three-ways-around-a-holds-doubt.md), and a restored watch that forgot its sites |
 | Log formats, elections | Real logs of Zeek and Suricata lost nothing. No link was lost in six rounds of faults with slow syncs. | Five in the formats. [One remains in part](bugs/a-local-account-has-two-names.md). |
 | Questions, memory, disks, restores | 1,800 clients got 565,000 answers through kills, pauses and cuts, and none was wrong. Gathered questions were only read. | [Two wrong refusals of tokens](bugs/honest-tokens-were-refused-for-room-that-they-never-took.md), and [a second restore](bugs/a-second-restore-after-a-cut-stopped-all-answers.md) |
+| The fixes of those bugs | Holes after five kinds of damage. No alert of a watch on groups was lost in eight cuts. | A second restore from a store, and a confirmation from before a restore. Both are fixed, and those two fixes have had no independent test. |
 
-Every one of these four tests found a bug that a fix had brought, although each fix had passed its own script and tests.
+Each of the first four tests found a bug that a fix had brought, although each fix had passed its own script and tests.
 
 ## Changed tests
 
@@ -30,6 +31,9 @@ Second readers found the changed tests as strict as before, except for these:
 | `RoundPlannerTest`, the replay in two rounds | Its links now lie in 64 shards and not in 2. The old case takes at least six rounds, which is a cost of bounding each round. |
 | `SlowFollowerTest` | It now covers only the controller's trimming of its log. `LogTrimmerTest` and `SkippedDataTest` have a shard's. |
 | `GroupWatchJudge` | It demands a resting watch's alert before every cut, but allows an early one during a cut's whole run. |
+| The simulation's operator | It accepts the new refusal of a tagging once any tagging has been withdrawn. |
+| `WatchedViewsTest` | No test now asks for `watches.passed` beside a ring that lags. |
+| `OneNameTest`, which is new | Its CEF and OCSF logons came to name Microsoft. Other vendors' CEF is expected to fail, and their OCSF is untested. |
 | `AgentApisTest` | Most of its bulk requests now name Filebeat, so fewer cover an unknown sender. |
 
 ## Not explained

@@ -6,6 +6,7 @@ import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Restore;
 import io.ringstream.controller.RandomLogs.Log;
 import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.JobScheduler;
@@ -25,6 +26,7 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.Spellings;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.Formula;
@@ -196,6 +198,23 @@ class HeldThroughRenamingsTest extends RenamingFixture {
       var revisions = new NextControllerState(rounds.state()).revisions();
       assertThat(revisions.isUnchangedSince("/v1/holds/h", revision)).isFalse();
     }
+  }
+
+  @Test
+  void soDoesTheEndOfARestore() {
+    hold(KEEP, ROOT);
+    var options = new Restore.Options("", null, false, false, false);
+    var restore =
+        new StoredRestore(
+            new StoredRestore.Request(StoredRestore.Source.sent("monday", 0), options, "admin", 0),
+            StoredRestore.Progress.NONE.at(Restore.Step.FINISHING));
+    change(it -> it.withRestore(restore));
+    long revision = rounds.state().revisions().newest();
+
+    change(it -> it.withRestore(restore.with(restore.progress().at(Restore.Step.FINISHED))));
+
+    var revisions = new NextControllerState(rounds.state()).revisions();
+    assertThat(revisions.isUnchangedSince("/v1/holds/h", revision)).isFalse();
   }
 
   @Test

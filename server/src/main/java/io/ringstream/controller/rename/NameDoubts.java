@@ -41,12 +41,12 @@ public final class NameDoubts {
       kept = kept.withDoubts(NameDoubt.ofEveryLink("an upgrade")::and);
     }
     var doubts = new ArrayList<>(NamingChanges.between(before, after, nowMillis));
-    if (!doubts.isEmpty()) {
-      outdateRequests(pendingState, nowMillis);
-    }
     if (isRestoring(before, after)) {
       // A backup has neither the doubts of its holds, nor all that shaped its names.
       doubts.addFirst(NameDoubt.ofEveryLink("a restore"));
+    }
+    if (!doubts.isEmpty()) {
+      outdateRequests(pendingState, nowMillis);
     }
     revise(pendingState, kept, doubts);
   }
