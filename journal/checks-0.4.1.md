@@ -36,6 +36,22 @@ Second readers found the changed tests as strict as before, except for these:
 | `OneNameTest`, which is new | Its CEF and OCSF logons came to name Microsoft. Other vendors' CEF is expected to fail, and their OCSF is untested. |
 | `AgentApisTest` | Most of its bulk requests now name Filebeat, so fewer cover an unknown sender. |
 
+## What the fixes cost together
+
+Version 0.4.0 and commit `e200992e` took turns on a machine of 32 cores, with a new seed each time. Its host was busy in the third pair of runs. No checked answer was wrong.
+
+| | 0.4.0 | With the fixes |
+|---|--:|--:|
+| 40 million ordinary links on eight cold nodes, in millions a second | 1.16, 1.41, 1.67 | 1.59, 1.49, 0.85 |
+| CPU for each of those links, µs | 6.9, 5.9, 5.1 | 5.4, 5.6, 9.8 |
+| A scan of 900,000 links a second on 16 nodes, with a cut and a kill: p99, s | no result, 5.2, 10.8 | 2.9, 3.1, no result |
+| Its longest time without a fresh answer, s | no result, 3.2, 4.2 | 2.5, 2.3, no result |
+| Its cut, s | no result, 50, 69 | 60, 57, no result |
+
+So no cost shows, but one of 10 to 20% could hide in this spread, and no gain can be claimed.
+One scan of each version met the time limit of about 200 s, where the others took 158 to 198 s. Those two were not checked, and a stall is not ruled out. The later version's had the seed 441646483.
+The parsing of logs was timed only on a busy machine, and [costs 5 to 25% more](proof-of-no-link.md).
+
 ## Not explained
 
 In one rolling upgrade from 0.4.0, a node was silent for over 3 s during a cut, and the finalize was refused. Its log had no error, and the machine ran three times as many threads as it had cores. A second run passed.
