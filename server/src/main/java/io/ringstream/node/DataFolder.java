@@ -249,6 +249,8 @@ final class DataFolder {
     DataFolderIdentity found;
     try {
       found = DataFolderIdentity.read(file);
+    } catch (NewerFormatException sound) {
+      throw sound;
     } catch (UncheckedIOException failure) {
       throw new StartupException(
           "Cannot read %s, which says whose folder this is. Check the disk. If this is node %d's own folder, remove that file, and start the node again."
